@@ -12,6 +12,7 @@ from pathlib import Path
 import psycopg
 from psycopg.types.string import TextLoader
 
+from backup_job import BackupJob
 from link import LAN, Emulator, Link
 
 PASSWORD = "scratch-password"
@@ -41,6 +42,7 @@ class Report:
 def connect(port, text=False):
     conn = psycopg.connect(host="127.0.0.1", port=port, user="siding", dbname="siding", password=PASSWORD,
                            autocommit=True, connect_timeout=10)
+    BackupJob.follow_warnings(conn, port)
     conn.execute("SET TIME ZONE 'UTC'")
     for name in "int2 int4 int8 numeric bool date timestamptz uuid jsonb".split() if text else ():
         conn.adapters.register_loader(name, TextLoader)
@@ -79,6 +81,7 @@ class Node:
         self.dir, self.port, self.sync_port = fleet.dir / name, free_port(), None if scopes else free_port()
         self.links = {p.name: Link(fleet.emu, p.sync_port, LAN) for p in peers}
         self.proc = self.invite = None
+        BackupJob.by_port[self.port] = self
 
     def enrol(self, wait=True):
         """Start on an empty folder, with a fresh invite."""
@@ -170,7 +173,10 @@ class Node:
             return e.sqlstate or "08006"
 
     def sync(self, seconds=60):
-        return self.one(f"SELECT siding.wait_for_sync(interval '{seconds:.0f} seconds')")
+        backups = self.fleet.backup_job.count
+        is_synced = self.one(f"SELECT siding.wait_for_sync(interval '{seconds:.0f} seconds')")
+        # Rows may have moved on that backup.
+        return self.sync(seconds) if is_synced and self.fleet.backup_job.catch_up() > backups else is_synced
 
     def usage(self):
         """CPU seconds so far, and peak resident MB since reset_peak()."""
@@ -190,6 +196,7 @@ class Fleet:
     def __enter__(self):
         self.emu = Emulator(self.opts.seed)
         self.dir = Path(tempfile.mkdtemp(prefix="siding-case-", dir=self.opts.dir))
+        self.backup_job = BackupJob(self)
         return self
 
     def add(self, name, peers=(), scopes=None, flags=(), start=True, wait=True):
@@ -216,6 +223,7 @@ class Fleet:
                 self.report.check("fingerprint", seen.setdefault(key, mine) == mine, f"{n.name}, scope {key}")
 
     def __exit__(self, *exc):
+        self.backup_job.stop()
         for n in self.nodes:
             if n.proc:
                 n.proc.kill()

@@ -21,7 +21,14 @@ impl TableId {
     /// The list of lost attachments. It is signed as the membership is, and takes the same right.
     pub const LOST_BLOBS: Self = Self(12);
     pub const FIRST_SYSTEM: Self = Self(16);
+    /// The rows in which nodes return the copies of moved rows that 0.5.0 kept.
+    pub const RETURNED_SPARES: Self = Self(47);
     pub const FIRST_USER: Self = Self(64);
+
+    /// Whether this table has what users have written, as opposed to what nodes note of that, or of each other.
+    pub fn is_work(self) -> bool {
+        self.is_schema() || self == Self::RETURNED_SPARES || self >= Self::FIRST_USER
+    }
 
     /// Whether this table's documents describe the schema.
     #[inline]

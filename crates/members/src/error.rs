@@ -22,20 +22,15 @@ pub enum Error {
     )]
     LastFullDepot(String),
     #[error(
-        "this depot has yet to fetch attachments or other large values that \"{0}\" may be the last to have; \
-         keep the two connected and try later, or if it is stolen or gone for good, add force => true"
+        "\"{0}\" is not connected to this depot, and may have the last copy of something; revoke it on a depot that it is \
+         connected to, or if it is stolen or gone for good, add force => true"
     )]
-    LastKeeper(String),
+    AbsentDepot(String),
     #[error(
-        "this depot does not keep all the attachments that \"{0}\" may have, so it cannot tell whether that is the last to have some; revoke it on \
-         the keeper that succeeds it, or if it is stolen or gone for good, add force => true"
+        "the fleet is not yet safe without \"{0}\": {1}; let the other depots catch up with it, run `siding backup` on one that \
+         has, and try again, or if it is stolen, add force => true"
     )]
-    UnjudgedKeeper(String),
-    #[error(
-        "this depot is still receiving rows that \"{0}\" may be the last to have; call siding.wait_for_sync first, or if it is \
-         stolen, add force => true"
-    )]
-    StillSending(String),
+    UnsafeDepot(String, String),
     #[error(
         "the disk is full, so the revocation is not saved. This node refuses \"{0}\" already, and tells its peers; \
          repeat the call on another depot, or here once there is room"
@@ -60,9 +55,8 @@ impl Error {
             Self::BadInvite | Self::Invalid(_) => "22023",
             Self::NotEnrolled
             | Self::LastFullDepot(_)
-            | Self::LastKeeper(_)
-            | Self::StillSending(_)
-            | Self::UnjudgedKeeper(_) => "55000",
+            | Self::AbsentDepot(_)
+            | Self::UnsafeDepot(..) => "55000",
             Self::RevocationNotSaved(_) => "53100",
             Self::Denied(_) => "42501",
             Self::UnknownNode(_) => "42704",

@@ -20,7 +20,7 @@ pub enum LastFullDepot {
 
 impl LastFullDepot {
     /// Judges a call after which none of `leaving` is a full depot. The old key of one that was emptied is none.
-    pub(crate) fn check(
+    pub fn check(
         self,
         (roster, own): (&Roster, NodeId),
         leaving: &BTreeSet<NodeId>,

@@ -10,5 +10,6 @@ pub(crate) mod last_seen;
 pub(crate) mod mutual_mending;
 pub(crate) mod placement;
 pub(crate) mod restrictions;
-mod retirement;
+pub(crate) mod retirement;
+pub(crate) mod safety;
 pub(crate) mod standing;

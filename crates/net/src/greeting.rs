@@ -21,6 +21,7 @@ use siding_sync::Progress;
 use siding_transport::HopId;
 
 pub use crate::release::VERSION;
+use crate::vouching::SafetyNotice;
 use crate::{Outdated, Release};
 
 const MAGIC: &[u8] = b"siding";
@@ -132,6 +133,7 @@ pub enum Notice {
     /// Between depots: the restored regional depots whose word in the membership is still that of their old folders,
     /// each with the number of links from the sender to it.
     Outdated(BTreeMap<NodeId, u8>),
+    Safety(SafetyNotice),
 }
 
 /// About one hop of a tunnel. Whoever opens it chooses its id.

@@ -30,11 +30,13 @@ mod release;
 mod reserve;
 mod signal;
 mod strict;
+mod vouching;
 
 pub use config::Config;
 pub use error::{Error, Result};
 pub use fleet::catching_up::{note_restored, note_salvaged};
 pub use fleet::collection::Collection;
+pub use fleet::safety::{Effort, Safety};
 pub use greeting::LastSeen;
 pub use network::{CopyProgress, Network};
 pub use peer::pace::Transfer;
@@ -47,3 +49,4 @@ pub use siding_sync::blobs::{
 pub use siding_sync::strict::Strict;
 pub use siding_transport as transport;
 pub use strict::InDoubt;
+pub use vouching::Risk;

@@ -7,6 +7,7 @@
 //! net/expulsions           signed refusals that the roster lacks         Vec<Expulsion>
 //! net/scrubbed             when the store was last checked and mended    SystemTime
 //! net/backed-up            whether a backup of this node has been made   bool
+//! net/backup/ | scope      the heads that its latest backup has          keeping::BackupHeads
 //! net/mode                 how much this node syncs                      SyncMode
 //! net/run/ | node          the latest run of that node that we met      Run
 //! net/restored/ | node     the id of its latest run on an old folder     u64
@@ -18,7 +19,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use siding_store::{NodeId, Store};
+use siding_store::{NodeId, ScopeId, Store};
 
 use crate::greeting::encode;
 use crate::{Error, Result};
@@ -30,6 +31,7 @@ pub(crate) const EXPULSIONS: &[u8] = b"net/expulsions";
 pub(crate) const SCRUBBED: &[u8] = b"net/scrubbed";
 pub(crate) const BACKLOGS: &[u8] = b"net/backlog/";
 pub(crate) const BACKED_UP: &[u8] = b"net/backed-up";
+pub(crate) const BACKUP_HEADS: &[u8] = b"net/backup/";
 pub(crate) const SYNC_MODE: &[u8] = b"net/mode";
 
 pub(crate) fn run_key(node: NodeId) -> Vec<u8> {
@@ -46,6 +48,10 @@ pub(crate) fn incarnation_key(node: NodeId) -> Vec<u8> {
 
 pub(crate) fn rescoping_key(node: NodeId) -> Vec<u8> {
     [b"net/rescoping/", &node.0[..]].concat()
+}
+
+pub(crate) fn backup_key(scope: ScopeId) -> Vec<u8> {
+    [BACKUP_HEADS, &scope.0.to_be_bytes()].concat()
 }
 
 pub(crate) fn dial_key(address: &str) -> Vec<u8> {

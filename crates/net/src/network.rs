@@ -1,7 +1,7 @@
 //! The blocking surface that the rest of the node uses.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -9,21 +9,21 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_members::{Coverage, LastFullDepot, Member, Membership, Refusal};
-use siding_store::{BlobId, NodeId, Reached, Store, Unsynced};
+use siding_store::{BlobId, NodeId, Reached, Snapshot, Store, Unsynced};
 use siding_sync::blobs::Exchange;
 use siding_transport::{Dialler, Identity, Listener, TcpDialler, TcpListener};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use crate::error::Trouble;
-use crate::fleet::{collection, mutual_mending};
+use crate::fleet::{collection, mutual_mending, retirement, safety};
 use crate::node::Node;
 use crate::peer::connection::Connection;
 use crate::peer::table::Callee;
 use crate::peer::{advertised, calls, dialling, discovery, holders};
 use crate::strict::StrictGate;
 use crate::{
-    Collection, Config, Error, InDoubt, LastSeen, PeerReport, Result, SyncMode, Undelivered,
+    Collection, Config, Effort, Error, InDoubt, LastSeen, PeerReport, Result, Safety, SyncMode, Undelivered,
     housekeeping, local,
 };
 
@@ -230,18 +230,28 @@ impl Network {
         (member.shut_out).or_else(|| self.node.authority.expelled_for(member.node))
     }
 
-    /// [`Membership::revoke_with`], which refuses a tablet even if the disk is full. Like the last full depot, it spares a depot whose
-    /// rows or attachments this one is still taking over.
-    pub fn revoke(&self, name: &str, last: LastFullDepot) -> Result<BTreeSet<NodeId>> {
+    /// [`Membership::revoke_with`], which refuses a tablet even if the disk is full. Unless it is forced, it needs a depot's word
+    /// that all is safe without it, and stops waiting for that soon after `is_cancelled` first returns true.
+    pub fn revoke(
+        &self,
+        name: &str,
+        last: LastFullDepot,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<BTreeSet<NodeId>> {
         let node = &self.node;
-        if last == LastFullDepot::Keep && node.is_depot(node.id) {
-            let named = match node.membership.roster().named(name) {
+        let mut _turn = None;
+        if last == LastFullDepot::Keep && node.authority.may_revoke(node.id) {
+            let roster = node.membership.roster();
+            let named = match roster.named(name) {
                 Err(siding_members::Error::UnknownNode(_)) => BTreeSet::new(),
                 outcome => outcome?,
             };
-            for peer in named {
-                node.check_retirement(peer, name)?;
+            // A depot that gives its word vouches for nothing for a while, so it is not asked in vain.
+            if named.iter().any(|it| node.holds_everything(*it)) {
+                last.check((&roster, node.id), &named)?;
             }
+            let is_over = || node.is_stopping.load(Ordering::Relaxed) || is_cancelled();
+            _turn = retirement::require_words(node, name, &named, &is_over)?;
         }
         // A depot's invites, and the guard for the last full one, go by the roster alone.
         let named = node.membership.roster().named(name).unwrap_or_default();
@@ -266,9 +276,9 @@ impl Network {
 
     /// How many attachments a keeper lacks, at the least, that are older than its scopes. Their authors may have let go of them.
     pub fn attachments_to_take_over(&self) -> Result<usize> {
-        Ok(self
-            .blobs()
-            .old_attachments_to_fetch(self.node.has_scopes_since())?)
+        let own = self.node.authority.member(self.node.id);
+        let since = own.map_or(0, |it| it.has_scopes_since());
+        Ok(self.blobs().old_attachments_to_fetch(since)?)
     }
 
     /// `text` for someone who has not logged in: each `--peer` goes by its number.
@@ -419,8 +429,14 @@ impl Network {
         skips.store(true, Ordering::Release);
     }
 
-    /// Takes in that a backup of this node has been kept.
-    pub fn note_backup(&self) -> Result<()> {
+    /// The test of whether a copy may be let go.
+    pub fn safety<'a>(&'a self, effort: Effort<'a>) -> Safety<'a> {
+        Safety::new(&self.node, effort)
+    }
+
+    /// Takes in that a backup of the snapshot `saved` has been kept, which is `lacking` some large values.
+    pub fn note_backup(&self, saved: &Snapshot, lacking: &HashSet<BlobId>) -> Result<()> {
+        safety::record_backup(&self.node, saved, lacking)?;
         local::write(&self.node.store, local::BACKED_UP, &true)?;
         self.node.wakers.review.notify_one();
         Ok(())

@@ -24,6 +24,8 @@ use crate::fleet::delivery::Deliveries;
 use crate::fleet::last_seen;
 use crate::fleet::mutual_mending::MutualMending;
 use crate::fleet::placement::Placement;
+use crate::fleet::retirement::Retirement;
+use crate::fleet::safety::Vouchers;
 use crate::fleet::standing::Standing;
 use crate::greeting::Rejection;
 use crate::peer::backlogs::Backlogs;
@@ -102,6 +104,8 @@ pub(crate) struct Node {
     pub mutual_mending: MutualMending,
     pub standing: Standing,
     pub deliveries: Deliveries,
+    pub vouchers: Vouchers,
+    pub retirement: Retirement,
     pub placement: Placement,
     pub backlogs: Backlogs,
     pub dialling: Schedule,
@@ -226,6 +230,8 @@ impl Node {
             catch_up,
             standing: Standing::default(),
             deliveries: Deliveries::default(),
+            vouchers: Vouchers::default(),
+            retirement: Retirement::default(),
             listens: config.listen.is_some(),
             strict: config.strict,
             wakers,

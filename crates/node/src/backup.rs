@@ -4,18 +4,20 @@ use anyhow::{Result, ensure};
 use siding_backup::{Contents, Shelf, Values};
 use siding_members::Scopes;
 use siding_net::Network;
-use siding_store::{BlobId, Store};
+use siding_store::BlobId;
+use siding_tables::Database;
 
 use crate::control::Answer;
 
 /// Writes a backup, or a seed with these scopes.
 pub fn answer(
-    store: &Store,
+    database: &Database,
     network: &Network,
     seed: Option<Vec<String>>,
     has_blobs_apart: bool,
     answer: Answer,
 ) -> Result<()> {
+    let store = database.store();
     network.readiness().map_err(anyhow::Error::msg)?;
     let name = network.membership().roster().name(store.node())?;
     let is_backup = seed.is_none();
@@ -39,9 +41,10 @@ pub fn answer(
             if let Err(error) = siding_net::note_backed_up(store, &saved.snapshot, &has_blob) {
                 tracing::warn!(%error, hint = "check the disk", "could not record which attachments are backed up");
             }
-            if let Err(error) = network.note_backup() {
+            if let Err(error) = network.note_backup(&saved.snapshot, &saved.lacking) {
                 tracing::warn!(%error, hint = "check the disk", "could not record that a backup was made");
             }
+            database.follow_backup();
         }
         anyhow::Ok((saved.lacking.len(), saved.missing))
     };

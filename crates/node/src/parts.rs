@@ -97,7 +97,7 @@ impl Parts {
         });
         // Made before the last step that can fail, so that the server is stopped if it does.
         let mut parts = Self {
-            _commands: take_commands(store.clone(), network.clone(), watcher.clone()),
+            _commands: take_commands(database.clone(), network.clone(), watcher.clone()),
             _status_page: None,
             _chores: [history, packing],
             network,
@@ -122,23 +122,23 @@ impl Drop for Parts {
 
 /// Answers `siding status`, `backup` and `seed`. A node can do its work without them.
 fn take_commands(
-    store: Arc<Store>,
+    database: Arc<Database>,
     network: Arc<Network>,
     watcher: Arc<Watcher>,
 ) -> Option<Listening> {
-    let folder = store.folder().to_owned();
+    let folder = database.store().folder().to_owned();
     let answer = move |request, mut answer: Answer| match request {
         Request::Status { selection, json } => {
             Ok(answer.write_all(watcher.print(&selection, json).as_bytes())?)
         }
         Request::Backup { has_blobs_apart } => {
-            backup::answer(&store, &network, None, has_blobs_apart, answer)
+            backup::answer(&database, &network, None, has_blobs_apart, answer)
         }
         Request::SkipAbsentPeers => {
             network.skip_absent_peers();
             Ok(())
         }
-        Request::Seed { scopes } => backup::answer(&store, &network, Some(scopes), false, answer),
+        Request::Seed { scopes } => backup::answer(&database, &network, Some(scopes), false, answer),
     };
     let listening = control::listen(&folder, Arc::new(answer));
     if let Err(error) = &listening {

@@ -19,6 +19,7 @@ use std::time::Duration;
 pub use labels::labels;
 pub use relations::{open, relation, relations, rows};
 use siding_members::{CopyPolicy, LastFullDepot, Scopes, Terms};
+use siding_net::Effort;
 use siding_store::{Dot, Reached, ScopeId};
 use siding_tables::catalog::{Mode, ScopeRule};
 use siding_tables::{Oid, RowId, TableLock, Wait, from_coded, from_members, from_store};
@@ -133,6 +134,9 @@ pub fn declare(library: &mut Library) {
         .volatile();
     library
         .scalar("siding.reached_depot(commit int8) -> bool", reached_depot)
+        .volatile();
+    library
+        .scalar("siding.is_safe() -> bool", is_safe)
         .volatile();
     library
         .scalar("siding.fingerprint() -> text", fingerprint)
@@ -262,9 +266,10 @@ fn forced(force: &Value) -> LastFullDepot {
 
 fn revoke(call: &Call) -> Result<Value> {
     let (runner, name) = (lasting_administrator(call)?, call.text(0));
-    let revoked = (runner.engine().network)
-        .revoke(name, forced(call.value(1)))
-        .map_err(from_network)?;
+    let is_cancelled = || runner.check_interrupt().is_err();
+    let network = &runner.engine().network;
+    let revoked = network.revoke(name, forced(call.value(1)), &is_cancelled);
+    let revoked = revoked.or_else(|error| runner.check_interrupt().and(Err(from_network(error))))?;
     // A second device that has been offline ever since looks just like an emptied one.
     if revoked.len() > 1 {
         let keys = Vec::from_iter(revoked.iter().map(ToString::to_string)).join(", ");
@@ -469,6 +474,19 @@ fn reached_depot(call: &Call) -> Result<Value> {
     Ok(undelivered
         .is_none_or(|it| commit < it.oldest_commit)
         .into())
+}
+
+/// Whether all that this node has is on two depots, or on one and in its latest backup.
+fn is_safe(call: &Call) -> Result<Value> {
+    const PATIENCE: Duration = Duration::from_secs(2);
+    let runner = runner(call)?;
+    let effort = Effort {
+        is_cancelled: &|| runner.check_interrupt().is_err(),
+        ..Effort::of(PATIENCE)
+    };
+    let risk = runner.engine().network.safety(effort).risk_to_everything();
+    runner.check_interrupt()?;
+    Ok(risk.map_err(from_network)?.is_none().into())
 }
 
 /// Of what is committed now, whatever the caller's snapshot.

@@ -144,6 +144,7 @@ impl Engine {
     /// Opens a session. Fails as [`Self::readiness`] does, and with 3D000 for another database's name.
     pub fn connect(self: &Arc<Self>, mut startup: Startup) -> Result<Session> {
         self.readiness()?;
+        self.database.finish_rescues()?;
         if startup.database != self.database_name {
             let hint = format!("This node's database is \"{}\".", self.database_name);
             return Err(error!(

@@ -14,8 +14,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use siding_net::Effort;
 use siding_query::{MemoryPool, Relation};
-use siding_store::{NodeId, Snapshot};
+use siding_store::{Dependency, NodeId, Snapshot};
 use siding_tables::catalog::is_users;
 use siding_tables::{Interpreter, Interrupt, Judge};
 use siding_values::{
@@ -124,6 +125,13 @@ impl Unattended {
 impl Interpreter for Unattended {
     fn members(&self) -> Result<Vec<NodeId>> {
         Ok(self.engine()?.network.members())
+    }
+
+    fn are_safe(&self, heads: &[Dependency], patience: Duration) -> Result<bool> {
+        let engine = self.engine()?;
+        let safety = engine.network.safety(Effort::of(patience));
+        let risk = safety.risk_to_heads(heads).map_err(Error::internal)?;
+        Ok(risk.is_none())
     }
 
     fn is_ready(&self) -> bool {

@@ -302,9 +302,17 @@ fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterato
             it.peer, it.rows, it.table_name, it.transaction_id
         )
     }));
+    let awaiting_backup = survey.and_then(|it| listed(it.awaiting_backup.iter().cloned()));
+    let awaiting_backup = awaiting_backup.map(|tables| {
+        format!(
+            "The closed rows of {tables} are read-only, and cannot move to their scopes until a second depot or a backup has them. \
+             Run `siding backup` on the depot that owns the schema."
+        )
+    });
     [refusing, newer, older, cloned, held_back, skewed, in_doubt]
         .into_iter()
         .flatten()
+        .chain(awaiting_backup)
         .chain(mass_deletes)
 }
 

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
+use siding_net::{Effort, Network};
 use siding_values::{Error, Result};
 
 use crate::collection::Collection;
@@ -17,6 +18,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// A survey that is quicker than this needs no rest.
 const QUICK: Duration = Duration::from_millis(250);
 const REST_PER_SURVEY: u32 = 10;
+/// A page that is left open must not keep a tablet's link busy.
+const ASK_DEPOTS_EVERY: Duration = Duration::from_secs(10);
+const DEPOTS_PATIENCE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Serialize)]
 pub(crate) struct Survey {
@@ -27,6 +31,10 @@ pub(crate) struct Survey {
     pub collection: Collection,
     /// Those of the last day that have not been undone.
     pub mass_deletes: Vec<MassDelete>,
+    /// The tables whose closed rows wait for a second depot or a backup.
+    pub awaiting_backup: Vec<String>,
+    /// `None` on a depot, which is not wiped, and where it would take long to find.
+    pub safety: Option<Safety>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,6 +49,37 @@ pub(crate) struct MassDelete {
 pub(crate) struct ConflictCount {
     pub kind: String,
     pub count: u64,
+}
+
+/// What `siding.is_safe()` says.
+#[derive(Clone, Serialize)]
+pub(crate) struct Safety {
+    pub is_safe: bool,
+    pub unsafe_because: Option<String>,
+}
+
+impl Safety {
+    fn find(network: &Network) -> Result<Option<Self>> {
+        let own = network.membership().roster().local();
+        if own.map_err(Error::internal)?.is_none_or(|it| it.role().is_depot()) {
+            return Ok(None);
+        }
+        let effort = Effort {
+            reuse: ASK_DEPOTS_EVERY,
+            ..Effort::of(DEPOTS_PATIENCE)
+        };
+        let risk = network.safety(effort).risk_to_everything();
+        let risk = risk.map_err(Error::internal)?;
+        Ok(Some(Self {
+            is_safe: risk.is_none(),
+            unsafe_because: risk.map(|it| it.to_string()),
+        }))
+    }
+}
+
+#[derive(Deserialize)]
+struct Rule {
+    object: String,
 }
 
 #[derive(Deserialize)]
@@ -62,7 +101,11 @@ impl Survey {
         let in_doubt = sql::rows::<Count>(engine, login(), "SELECT count(*) FROM siding.in_doubt")?;
         let mass_deletes = "SELECT transaction_id, coalesce(written_by, 'a peer') AS peer, coalesce(table_name, '') AS table_name, rows
              FROM siding.mass_deletes WHERE NOT is_undone AND applied_at > now() - interval '1 day'";
+        let awaiting = "SELECT object FROM siding.rules WHERE rule = 'awaits_backup'";
+        let awaiting = sql::rows::<Rule>(engine, login(), awaiting)?;
         Ok(Self {
+            awaiting_backup: awaiting.into_iter().map(|it| it.object).collect(),
+            safety: Safety::find(network)?,
             mass_deletes: sql::rows(engine, login(), mass_deletes)?,
             conflicts: sql::rows(engine, login(), conflicts)?,
             lost_updates: siding_tables::count_lost_updates(&store.snapshot())?,

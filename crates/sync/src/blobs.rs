@@ -44,6 +44,7 @@ mod similar;
 mod spared;
 mod successors;
 mod tend;
+mod vouching;
 mod wants;
 mod window;
 
@@ -65,6 +66,7 @@ pub(crate) use outdated::StagedWrite;
 pub use records::{forget_backups, note_backed_up};
 pub(crate) use records::{hold, is_held, release_holds};
 pub(crate) use reference::{may_read, may_withdraw};
+pub use vouching::FileState;
 
 use crate::authority::Authority;
 use crate::quota::Quotas;

@@ -585,6 +585,13 @@ impl Replica {
         awaited.unwrap_or_default()
     }
 
+    /// How far the lanes reach in the batches that are held back. This node may have the only copy of those.
+    pub fn held_heads(&self) -> Vec<Dependency> {
+        let inbox = self.inbox.lock();
+        let held = inbox.transfers.iter().filter(|it| it.is_held_work());
+        held.flat_map(Transfer::basis).collect()
+    }
+
     /// Why a batch of this peer's is held back, if that is for a change which has come too late.
     pub fn refusal(&self, peer: &NodeId) -> Option<String> {
         let inbox = self.inbox.lock();

@@ -2,8 +2,9 @@
 //! knowing the members.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use siding_store::NodeId;
+use siding_store::{Dependency, NodeId};
 use siding_values::{Expr, Result, Settings, Value};
 
 use crate::interrupt::Interrupt;
@@ -15,6 +16,10 @@ pub trait Interpreter: Send + Sync {
 
     /// The nodes that may still write, as the newest snapshot has them.
     fn members(&self) -> Result<Vec<NodeId>>;
+
+    /// Whether these lanes, up to these positions, are on two depots, or on one and in its latest backup. Other depots are waited
+    /// for only with that much `patience`.
+    fn are_safe(&self, heads: &[Dependency], patience: Duration) -> Result<bool>;
 
     /// Evaluates a column's default under these settings, for a row from a node that did not know the
     /// column.

@@ -263,6 +263,7 @@ impl Node {
         if member.is_some_and(|it| it.was_depot()) && !is_known {
             // If the doubt is lost in a crash, the keeper's incarnation brings it back.
             self.replica.blobs().doubt_keeper(peer);
+            self.vouchers.forget(peer);
             _ = local::write(&self.store, &key, &run);
         }
     }
@@ -276,6 +277,7 @@ impl Node {
         let mut unsaved = self.deliveries.unsaved_incarnations.lock();
         if unsaved.insert(peer, incarnation) != Some(incarnation) {
             self.replica.blobs().doubt_keeper(peer);
+            self.vouchers.forget(peer);
             self.wakers.deliveries.notify_one();
         }
     }

@@ -1,96 +1,178 @@
-//! Whether a depot can be revoked without losing what only it has.
+//! A depot is revoked only on its own word that all which it has is [safe](super::safety) without it.
 //!
-//! Only the operator can tell a dead depot from an absent one, and says so with `force`, which skips all of this.
+//! Nobody else knows what it has. Only the operator can tell a dead depot from an absent one, and says so with `force`, which skips this.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use siding_members::{Error, Member};
+use parking_lot::{Mutex, MutexGuard};
+use siding_members::Error;
 use siding_store::NodeId;
+use siding_sync::Authority;
 
+use super::safety::{Claim, Effort, POLL_INTERVAL, Safety};
 use crate::Result;
 use crate::node::Node;
+use crate::peer::connection::Connection;
+use crate::vouching::{Risk, SafetyNotice};
 
-/// A batch is often on its way in a busy fleet. One that takes longer than this is a backlog.
-const ROWS_PATIENCE: Duration = Duration::from_secs(10);
-/// Between two packets of a live peer, and between two batches of a backlog.
-const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// How long a leaving depot waits for an answer, and how long in all for work that is still crossing.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+const CROSSING_PATIENCE: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// A depot that has said nothing for this long since it was asked is absent, though its link may not have noticed.
+const LONGEST_SILENCE: Duration = Duration::from_secs(10);
+/// For this long after its word a depot vouches for nothing, so that two which are revoked at once do not count on each other.
+const NOTICE_PERIOD: Duration = Duration::from_secs(60);
 
-impl Node {
-    /// Fails if `peer`, which the operator has called `name`, is a depot that may have the last copy of something.
-    pub fn check_retirement(&self, peer: NodeId, name: &str) -> Result<()> {
-        let leaving = self.authority.member(peer);
-        let Some(leaving) =
-            leaving.filter(|it| peer != self.id && it.shut_out.is_none() && it.was_depot())
-        else {
-            return Ok(());
+#[derive(Default)]
+pub(crate) struct Retirement {
+    /// Held from asking for a word until the revocation is written.
+    turn: Mutex<()>,
+    awaited: Mutex<Option<AwaitedWord>>,
+    /// Counts the times that this node has been asked to leave. Each calls the last off.
+    requests: AtomicU64,
+    /// Held while this node works its word out.
+    answering: Mutex<()>,
+    word_given_at: Mutex<Option<Instant>>,
+}
+
+struct AwaitedWord {
+    depot: NodeId,
+    id: u64,
+    answer: Option<Result<(), Risk>>,
+}
+
+impl Retirement {
+    /// Whether this depot may be revoked at any moment.
+    pub fn is_leaving(&self) -> bool {
+        let given_at = *self.word_given_at.lock();
+        self.answering.is_locked() || given_at.is_some_and(|it| it.elapsed() < NOTICE_PERIOD)
+    }
+
+    pub fn hear_word(&self, peer: NodeId, id: u64, risk: Option<Risk>) {
+        if let Some(awaited) = &mut *self.awaited.lock()
+            && (awaited.depot, awaited.id) == (peer, id)
+        {
+            awaited.answer = Some(risk.map_or(Ok(()), Err));
+        }
+    }
+}
+
+/// Fails unless each depot among the keys `named`, which the operator has called `name`, gives its word.
+/// No other is asked for its word while the guard lasts.
+pub(crate) fn require_words<'a>(
+    node: &'a Arc<Node>,
+    name: &str,
+    named: &BTreeSet<NodeId>,
+    is_cancelled: &dyn Fn() -> bool,
+) -> Result<Option<MutexGuard<'a, ()>>> {
+    let mut leaving = Vec::from_iter(named.iter().filter_map(|it| node.authority.member(*it)));
+    leaving.retain(|it| it.shut_out.is_none() && it.was_depot());
+    if leaving.is_empty() {
+        return Ok(None);
+    }
+    let refusal = |risk: Risk| Error::UnsafeDepot(name.to_owned(), risk.to_string());
+    let turn = loop {
+        match node.retirement.turn.try_lock_for(POLL_INTERVAL) {
+            Some(turn) => break turn,
+            None if is_cancelled() => return Err(refusal(Risk::Unknown).into()),
+            None => {}
+        }
+    };
+    // The leaving depot may not have heard of the last revocation.
+    let census = node.authority.census()?;
+    let mut remaining = Vec::from_iter(census.depots.iter().map(|it| it.node));
+    remaining.retain(|it| !named.contains(it) && !node.authority.has_left(it));
+    for depot in leaving {
+        let word = match depot.node == node.id {
+            true => Some(give_word(node, &remaining, is_cancelled)),
+            false => ask_for_word(node, depot.node, &remaining, is_cancelled),
         };
-        // First, since it is the rows that tell of attachments.
-        if self.keeps_receiving_from(peer) {
-            return Err(Error::StillSending(name.to_owned()).into());
-        }
-        let scopes = leaving.placeable.as_ref().unwrap_or(&leaving.holdings);
-        let ever_held = leaving.ever_held.union(scopes);
-        let blobs = self.replica.blobs();
-        if blobs.has_yet_to_fetch_from(peer, &ever_held, self.has_scopes_since())? {
-            return Err(Error::LastKeeper(name.to_owned()).into());
-        }
-        if !self.has_successor_in_view(&leaving) && self.knows_of_attachments()? {
-            return Err(Error::UnjudgedKeeper(name.to_owned()).into());
-        }
-        Ok(())
+        word.ok_or_else(|| Error::AbsentDepot(name.to_owned()))?
+            .map_err(refusal)?;
     }
+    Ok(Some(turn))
+}
 
-    pub fn has_scopes_since(&self) -> u64 {
-        let own = self.authority.member(self.id);
-        own.map_or(0, |it| it.has_scopes_since())
-    }
-
-    /// Waits a little for the rows that are crossing. A held batch would not come of waiting, nor that of a peer which is silent already.
-    fn keeps_receiving_from(&self, peer: NodeId) -> bool {
-        let mut connections = self.connections().into_iter();
-        let Some(connection) = connections.find(|it| it.peer == peer) else {
-            return false;
-        };
-        let ticket = connection.session.ask();
-        connection.wake();
-        let began = Instant::now();
-        let mut received_at = None;
-        while !connection.session.is_answered(ticket) {
-            let status = connection.status();
-            let is_alive = connection.line.reading().heard_at.elapsed() < LONGEST_PAUSE;
-            if is_alive && status.receiving.is_some() && !status.holding_back {
-                received_at = Some(Instant::now());
-            } else if received_at.unwrap_or(began).elapsed() > LONGEST_PAUSE {
-                // A backlog that the link has cut short has not arrived.
-                return received_at.is_some() && !status.holding_back;
-            }
-            if began.elapsed() > ROWS_PATIENCE {
-                return true;
-            }
-            std::thread::sleep(Duration::from_millis(5));
+/// `None` if `depot` is out of reach.
+fn ask_for_word(
+    node: &Node,
+    depot: NodeId,
+    remaining: &[NodeId],
+    is_cancelled: &dyn Fn() -> bool,
+) -> Option<Result<(), Risk>> {
+    let connection = node.peers.lock().connection_to(depot).cloned()?;
+    let (id, answer, asked_at) = (rand::random(), None, Instant::now());
+    *node.retirement.awaited.lock() = Some(AwaitedWord { depot, id, answer });
+    let remaining = remaining.to_vec();
+    connection.safety.send(SafetyNotice::Leave { id, remaining });
+    loop {
+        if let Some(answer) = node.retirement.awaited.lock().as_ref()?.answer {
+            return Some(answer);
         }
-        false
-    }
-
-    /// A depot knows only what it has yet to fetch itself. So the keeper of all the scopes of `leaving` must be this node, or
-    /// a connected one that has had them for as long.
-    fn has_successor_in_view(&self, leaving: &Member) -> bool {
-        let scopes = leaving.ever_held.union(&leaving.holdings);
-        let mut keepers = self.replica.blobs().connected_keepers();
-        keepers.retain(|it| *it != leaving.node && self.is_depot(*it));
-        let mut keepers = keepers.iter().filter_map(|it| self.authority.member(*it));
-        keepers.any(|it| {
-            it.holdings.includes(&scopes)
-                && (it.node == self.id || it.has_scopes_since() <= leaving.has_scopes_since())
-        })
-    }
-
-    fn knows_of_attachments(&self) -> Result<bool> {
-        for blob in self.store.snapshot().blobs(None) {
-            if let (_, true) = blob? {
-                return Ok(true);
-            }
+        let is_connected = node.connections().iter().any(|it| Arc::ptr_eq(it, &connection));
+        let silence = connection.line.reading().heard_at.max(asked_at).elapsed();
+        if !is_connected || connection.line.is_silent() && silence > LONGEST_SILENCE || is_cancelled() {
+            return None;
         }
-        Ok(false)
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// The leaving depot's part. The vouchers that it waits for may come by the same connection, so it answers from another thread.
+pub(super) fn hear_leave(node: &Arc<Node>, from: &Arc<Connection>, id: u64, remaining: Vec<NodeId>) {
+    let (node, from) = (node.clone(), from.clone());
+    if !node.authority.may_revoke(from.peer) {
+        let risk = Some(Risk::Unknown);
+        return from.safety.send(SafetyNotice::Word { id, risk });
+    }
+    let request = node.retirement.requests.fetch_add(1, Ordering::AcqRel) + 1;
+    tokio::task::spawn_blocking(move || {
+        let is_superseded = || node.retirement.requests.load(Ordering::Acquire) != request;
+        let risk = give_word(&node, &remaining, &is_superseded).err();
+        from.safety.send(SafetyNotice::Word { id, risk });
+    });
+}
+
+fn give_word(
+    node: &Arc<Node>,
+    remaining: &[NodeId],
+    is_cancelled: &dyn Fn() -> bool,
+) -> Result<(), Risk> {
+    let _answering = node.retirement.answering.lock();
+    let risk = risk_of_leaving(node, remaining, is_cancelled).unwrap_or_else(|error| {
+        tracing::warn!(%error, hint = "check the disk", "could not tell whether this depot may be revoked");
+        Some(Risk::Unknown)
+    });
+    if let Some(risk) = risk {
+        return Err(risk);
+    }
+    *node.retirement.word_given_at.lock() = Some(Instant::now());
+    Ok(())
+}
+
+fn risk_of_leaving(
+    node: &Arc<Node>,
+    remaining: &[NodeId],
+    is_cancelled: &dyn Fn() -> bool,
+) -> Result<Option<Risk>> {
+    let effort = Effort {
+        is_cancelled,
+        ..Effort::of(ANSWER_PATIENCE)
+    };
+    let safety = Safety::new(node, effort).counting_only(remaining);
+    // In a busy fleet something newer is always on its way, so the word is about one moment.
+    let (claim, began) = (Claim::of_node(node)?, Instant::now());
+    loop {
+        let risk = safety.risk_to_node(&claim)?;
+        let needs_backup = risk == Some(Risk::OnOneDepot) && remaining.len() == 1;
+        let is_over = began.elapsed() > CROSSING_PATIENCE || node.is_stopping.load(Ordering::Relaxed);
+        if risk.is_none() || needs_backup || is_over || is_cancelled() {
+            return Ok(risk);
+        }
+        std::thread::sleep(RETRY_PAUSE);
     }
 }

@@ -232,6 +232,10 @@ pub(super) fn rows(runner: &Runner) -> Result<Vec<Vec<Value>>> {
         let row = |rule: &str, value: String| vec![table.clone().into(), rule.into(), value.into()];
         rows.push(row("closed_rows", closed.rows.to_string()));
         rows.extend(closed.awaited.into_iter().map(|name| row("awaits", name)));
+        if closed.awaits_backup {
+            let remedy = "a second depot, or `siding backup` on the depot that owns the schema";
+            rows.push(row("awaits_backup", remedy.to_owned()));
+        }
     }
     Ok(rows)
 }

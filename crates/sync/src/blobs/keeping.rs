@@ -7,8 +7,6 @@
 //! A row that has moved leaves its cells in the old scope, where nobody hears that they have been overwritten. A
 //! keeper of only that scope therefore takes such an attachment when it is offered, and never misses it.
 
-use std::collections::BTreeSet;
-
 use siding_store::{BlobId, NodeId, ScopeId, ScopeSet, Snapshot};
 
 use super::link::Link;
@@ -30,10 +28,6 @@ fn can_settle(scopes: &ScopeSet, offer: &Offer) -> bool {
 }
 
 impl Link {
-    fn is_heard(&self) -> bool {
-        !self.is_closed && !self.is_silent
-    }
-
     pub(super) fn holds_any(&self, scopes: &[ScopeId]) -> bool {
         scopes.iter().any(|scope| self.scopes.contains(*scope))
     }
@@ -104,64 +98,6 @@ impl Exchange {
             count += usize::from(snapshot.loss_id(id)?.is_none());
         }
         Ok(count)
-    }
-
-    /// The keepers that this node hears from, and itself if it is one.
-    pub fn connected_keepers(&self) -> Vec<NodeId> {
-        let is_heard = |it: &&Link| it.role.is_keeper && it.is_heard();
-        let state = self.state.lock();
-        let peers = state.links.values().filter(is_heard).map(|it| it.peer);
-        Vec::from_iter(peers.chain(state.role.is_keeper.then(|| self.store.node())))
-    }
-
-    /// Whether this depot lacks a large value of its own to keep that the depot `peer` may be the last to have.
-    ///
-    /// If `peer` is out of reach, an attachment from after the time `since` is left to its author, unless that is `peer` or revoked.
-    /// A depot that has given up a scope still has its attachments in custody, so all that it `ever_held` count.
-    pub fn has_yet_to_fetch_from(
-        &self,
-        peer: NodeId,
-        ever_held: &ScopeSet,
-        since: u64,
-    ) -> Result<bool> {
-        self.finish_scan()?;
-        let members = self.authority.members();
-        let others = BTreeSet::from_iter(members.iter().map(|it| it.0).filter(|it| *it != peer));
-        let state = self.state.lock();
-        let is_connected = (state.links.values()).any(|it| it.peer == peer && it.is_heard());
-        let is_at_stake = |(_, want): &(&BlobId, &Want)| {
-            let is_ordinary = want.write.is_none();
-            let is_kept = want.own_priority.is_some() && (is_ordinary || state.role.is_keeper);
-            if !is_kept || !want.had_row() {
-                return false;
-            }
-            let is_late = want.write.is_some_and(|(_, it)| it.time.micros >= since);
-            let author = want.author.filter(|it| is_late && others.contains(it));
-            let is_safe = |(link, answer): (_, &Answer)| {
-                let link: &Link = &state.links[link];
-                if link.peer == peer {
-                    return *answer == Answer::Lacks && !link.role.is_rows_only;
-                }
-                *answer == Answer::Has { is_here: true }
-                    && (link.role.is_keeper || author == Some(link.peer))
-                    && link.is_heard()
-                    && others.contains(&link.peer)
-            };
-            let may_have = want.scopes.iter().any(|it| ever_held.contains(*it))
-                || want.answers.keys().any(|it| state.links[it].peer == peer);
-            may_have && (is_connected || author.is_none()) && !want.answers.iter().any(is_safe)
-        };
-        let at_stake = Vec::from_iter(state.wants.iter().filter(is_at_stake).map(|(id, _)| *id));
-        drop(state);
-
-        // One that is listed as lost is wanted for good, and would stand in the way of revoking any dead depot.
-        let snapshot = self.store.snapshot();
-        for id in at_stake {
-            if is_connected || snapshot.loss_id(id)?.is_none() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// Whether this node has all the large values that it keeps of `scope`, but for those that `peer` has said it lacks too.

@@ -18,8 +18,8 @@ use siding_store::{NotePage, RowKey, ScopeSet, Store};
 use siding_values::{Result, error};
 
 use super::Database;
+use super::moving::former_spares::{self, Spares};
 use super::moving::itinerary::Itinerary;
-use super::moving::spares::{self, Spares};
 use super::moving::{self, Occasion, Progress, rescue};
 use super::upkeep::Upkeep;
 use crate::conflicts::parentless;
@@ -87,6 +87,8 @@ struct Work {
     settling: Mutex<()>,
     tidier: Tidier,
     spares: Spares,
+    /// Whether notes may tell of rows whose rescue no running merge will see to. It is held while they are gone through.
+    may_owe_rescues: Mutex<bool>,
 }
 
 /// Apart from the rest, since the store keeps its listeners for good and must not keep itself.
@@ -139,6 +141,7 @@ impl Checker {
             settling,
             tidier: Tidier::default(),
             spares: Spares::default(),
+            may_owe_rescues: Mutex::new(true),
         });
         Self {
             work,
@@ -208,6 +211,21 @@ impl Checker {
     pub fn review_suspects(&self) {
         self.work.should_review.store(true, Ordering::Relaxed);
         self.work.bell.ring();
+    }
+
+    pub fn tend_closed_rows(&self, occasion: Occasion) {
+        self.work.tend_closed_rows(occasion);
+    }
+
+    pub fn finish_rescues(&self) -> Result<()> {
+        let work = &self.work;
+        let mut may_owe_rescues = work.may_owe_rescues.lock();
+        if *may_owe_rescues {
+            let _settling = work.settling.lock();
+            rescue::settle_all(&work.store, || work.snapshot())?;
+            *may_owe_rescues = false;
+        }
+        Ok(())
     }
 
     pub fn hurry(&self) {
@@ -290,6 +308,8 @@ impl Work {
                 Ok(())
             }));
             self.report(self.rescue_collected_rows());
+        } else if is_urgent {
+            *self.may_owe_rescues.lock() = true;
         }
         self.tend_closed_rows(Occasion::AfterMerge);
     }
@@ -365,7 +385,7 @@ impl Work {
 
     fn see_to_spares(&self, carriers: &[RowKey]) -> Result<()> {
         let _settling = self.settling.lock();
-        spares::take_back(&self.store, carriers, || self.snapshot())?;
+        former_spares::take_back(&self.store, carriers, || self.snapshot())?;
         self.spares.review(&self.store)
     }
 
@@ -415,7 +435,7 @@ impl Work {
         let _turn = self.turn.lock();
         // Each orphan that was here when these keys were written is a suspect by the review.
         let own_keys = heirs::own_keys(&self.store.snapshot())?;
-        let carriers = spares::carriers(&self.store.snapshot())?;
+        let carriers = former_spares::carriers(&self.store.snapshot())?;
         self.clear_notes()?;
         self.report(self.see_to_spares(&carriers));
         let start = Instant::now();

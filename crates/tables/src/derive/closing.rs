@@ -6,7 +6,7 @@
 //! 1. A row is *closed* if it is in the global scope, and its table's rule puts rows elsewhere. A node that knows the
 //!    rule refuses to change it (`database/transaction/rescoping.rs`).
 //! 2. Each node that has a closed row says so, in a write that follows all of its earlier ones (`database/moving/roll_call.rs`).
-//! 3. Whoever has all answers therefore has every write to those rows. One depot then replaces them (`database/moving/mover.rs`).
+//! 3. Whoever has all answers therefore has every write to those rows. One depot replaces them once those are safe (`database/moving/mover.rs`).
 //!
 //! Under `nulls => 'everywhere'` some rows [stay open](has_open_rows) in the global scope. A depot that gives one a scope
 //! states the rule again, which closes the row and its children, and starts another roll call.
@@ -338,6 +338,6 @@ pub(crate) fn refusal(table: &Table, what: &str) -> Error {
         table.name
     );
     error.with_hint(
-        "It moves once every node has heard of the table's rule. siding.rules shows which are awaited.",
+        "It moves once every node has heard of the table's rule, and a second depot or a backup has it. siding.rules shows what is awaited.",
     )
 }

@@ -12,6 +12,7 @@ use siding_store::{NodeId, ScopeSet};
 use siding_values::Result;
 
 use super::roll_call;
+use super::safeguard::{Safeguard, has_second_depot};
 use crate::database::Database;
 use crate::database::transaction::Isolation;
 use crate::database::upkeep::Upkeep;
@@ -26,6 +27,7 @@ use crate::schema::catalog::Table;
 const ROWS_AFTER_MERGE_MAX: usize = 10_000;
 
 /// How long the move waits for a table's lock, and so how long it may keep the writers behind it waiting in vain.
+/// It waits as long for a second depot to say what it has.
 const LOCK_PATIENCE_AFTER_MERGE: Duration = Duration::from_millis(200);
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -46,6 +48,8 @@ pub(crate) enum Progress {
     Done,
     /// It is up to other nodes.
     Waiting,
+    /// It is up to the operator, who must make a backup.
+    NeedsBackup,
     /// It should be tried again soon, even if the store does not change.
     PutOff,
 }
@@ -58,6 +62,7 @@ pub(crate) struct Mover {
     is_large: AtomicBool,
     /// A member that was awaited at the last attempt. While it still is, a merge need not look at the 3,000 others.
     awaited: Mutex<Option<NodeId>>,
+    pub safeguard: Safeguard,
 }
 
 impl Mover {
@@ -140,7 +145,20 @@ impl Mover {
                 .any(|it| tables.iter().any(|parent| parent.oid == it.oid))
         };
         let answered = self.answered_tables(database, &database.store().snapshot())?;
-        let tables = Vec::from_iter(answered.into_iter().filter(descends));
+        let mut tables = Vec::from_iter(answered.into_iter().filter(descends));
+        let answered_count = tables.len();
+        let safe = self.safeguard.keep_safe(database, &mut tables, patience)?;
+        let progress = if tables.len() == answered_count {
+            Progress::Done
+        } else if has_second_depot(database)? {
+            // Nothing changes here when that has the rows.
+            Progress::PutOff
+        } else {
+            Progress::NeedsBackup
+        };
+        if tables.is_empty() {
+            return Ok(progress);
+        }
 
         let connection = database.connect();
         connection.interrupt().set_lock_timeout(Some(patience));
@@ -152,8 +170,8 @@ impl Mover {
         // A rule may have been taken back meanwhile, and been given again.
         let mut answered = self.answered_tables(database, &database.store().snapshot())?;
         answered.retain(|table| tables.iter().any(|locked| locked.oid == table.oid));
-        transaction.commit_move(&answered)?;
-        Ok(Progress::Done)
+        transaction.commit_move(&answered, safe)?;
+        Ok(progress)
     }
 
     /// The tables whose closed rows no other member writes any more.

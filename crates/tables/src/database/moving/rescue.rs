@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use siding_members::Roster;
+use siding_members::{RELEASES, Roster};
 use siding_store::{
     ColumnId, Document, Location, NodeId, RowKey, ScopeId, ScopeSet, Snapshot, Store, Successor,
     Version, WriteSet, WriterId,
@@ -55,6 +55,25 @@ pub(crate) fn settle(
         .map_err(from_store)?;
     // Or a spare would bring it back after it has been deleted.
     itinerary.add(key, successor.location.scope, draft)
+}
+
+/// On a full depot, sees to every row that any note tells of. Doing so twice does no harm.
+pub(crate) fn settle_all(store: &Store, latest: impl Fn() -> snapshot::Snapshot) -> Result<()> {
+    let stored = store.snapshot();
+    if stored.row_count(RELEASES) == 0 || *stored.holdings() != ScopeSet::Everything {
+        return Ok(());
+    }
+    for page in stored.notes() {
+        let (now, mut itinerary) = (store.snapshot(), Itinerary::new(store));
+        let mut draft = store.draft(&now);
+        draft.skip_gate();
+        for note in page.map_err(from_store)?.notes() {
+            settle(&now, note, &mut itinerary, &mut draft)?;
+        }
+        itinerary.write(&mut draft)?;
+        store.commit(draft).map_err(from_store)?;
+    }
+    settle_collected(store, latest)
 }
 
 /// On a full depot, does the same for all rows that are noted as collected. Doing so twice does no harm.

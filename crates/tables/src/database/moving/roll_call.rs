@@ -107,7 +107,6 @@ impl RollCall {
         for table in catalog.tables().filter(|it| is_confined(catalog, it)) {
             due.extend(closure_of(&stored, table)?.filter(|it| given.contains(it)));
         }
-        super::spares::set_aside(store, &closed)?;
         write(store, key, CLOSURES, Vec::from_iter(due).as_flattened())?;
         Ok(true)
     }

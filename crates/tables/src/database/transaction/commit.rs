@@ -450,6 +450,7 @@ impl Transaction {
             touched,
             ..
         } = writer;
+        self.require_safe_move(&latest, &answered)?;
         let moving = rescoped.iter().chain(&answered);
         for table in moving.filter_map(|oid| catalog.table(*oid)) {
             let erased = erased_cells(&sweeps, table);

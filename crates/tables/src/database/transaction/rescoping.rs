@@ -21,6 +21,7 @@ use super::rows::Change;
 use crate::database::Database;
 use crate::database::locks::{TableLock, Wait};
 use crate::database::moving::itinerary::Itinerary;
+use crate::database::moving::safeguard::Writes;
 use crate::database::moving::{Occasion, Progress};
 use crate::derive::closing;
 use crate::derive::lost_updates::archive;
@@ -39,6 +40,9 @@ use crate::schema::violations::Violation;
 /// How long a COMMIT waits for the rows that it has closed to move, if no member was away.
 const MOVE_PATIENCE: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+const AWAITS_BACKUP: &str = "the rows are read-only, and move to their scopes once a second depot or a backup has them; \
+    run `siding backup` on this depot";
 
 /// An error names no more members than this.
 const NAMES_MAX: usize = 10;
@@ -62,6 +66,8 @@ pub(super) struct Rescoping {
     has_repaired: bool,
     /// If the transaction is the move of closed rows: their tables.
     pub answered: Vec<Oid>,
+    /// The writes to those rows that are known to be safe.
+    safe: Writes,
 }
 
 impl Transaction {
@@ -189,6 +195,10 @@ impl Transaction {
         {
             std::thread::sleep(POLL_INTERVAL);
         }
+        let is_unsafe = |table: &Oid| is_left(table) && database.mover.safeguard.holds_up(*table);
+        if tables.iter().any(is_unsafe) {
+            self.state.lock().warnings.push(AWAITS_BACKUP.to_owned());
+        }
     }
 
     /// Keeps out those who write or lock the rows of `tables`, since a row's lock goes by its id. Readers go on.
@@ -200,10 +210,18 @@ impl Transaction {
     }
 
     /// Inserts the closed rows of `tables` anew in their scopes.
-    pub(crate) fn commit_move(&self, tables: &[Arc<Table>]) -> Result<()> {
+    pub(crate) fn commit_move(&self, tables: &[Arc<Table>], safe: Writes) -> Result<()> {
         assert!(self.holds_schema(), "only one depot moves closed rows");
         self.state.lock().rescoping.answered = tables.iter().map(|table| table.oid).collect();
+        self.state.lock().rescoping.safe = safe;
         self.commit()
+    }
+
+    /// Fails if the move would take closed rows of the tables `answered` with a write that has come since they were found safe.
+    pub(super) fn require_safe_move(&self, latest: &Snapshot, answered: &[Oid]) -> Result<()> {
+        let safe = std::mem::take(&mut self.state.lock().rescoping.safe);
+        let mut tables = answered.iter().filter_map(|it| latest.catalog().table(*it));
+        tables.try_for_each(|table| safe.require_all_of(&latest.stored, table))
     }
 
     /// Fails if a statement's `change` is of a closed row, or gives one a child that takes its scope from it.

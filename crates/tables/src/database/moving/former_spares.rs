@@ -1,8 +1,7 @@
-//! The copies that a node keeps of the closed rows which it has written, in case their move is lost.
+//! The copies of moved rows that 0.5.0 has left on tablets. No later release makes any, since `safeguard.rs` keeps rows from moving too early.
 //!
-//! A move erases a row on every node outside its new scope, and may leave it on one depot alone. If that is then restored to before
-//! the row came, or before an update did, `rescue.rs` has nothing to go by. So before a node answers a roll call, it sets a *spare*
-//! aside, which no query or peer sees. It keeps that for 30 days after the move.
+//! Under 0.5.0 a move could leave a row on one depot alone. So a node set a *spare* of each closed row that it had written
+//! aside, which no query or peer sees. That may be the last copy, and is kept for 30 days after the move.
 //!
 //! If a release gives the move up, the node *returns* the spare, as a row of one of its own scopes. No node may hold that which has never had the
 //! row, so the spare may have to wait for such a scope. A full depot merges that into the
@@ -21,14 +20,14 @@ use parking_lot::Mutex;
 use siding_members::{RELEASES, Roster};
 use siding_store::{
     BlobId, Ceiling, Cell, ColumnId, Departure, Document, Location, NodeId, RowKey, ScopeId,
-    ScopeSet, Snapshot, Store, Successor, TableId, WriteSet, WriterId,
+    ScopeSet, Snapshot, Store, Successor, TableId, WriteSet,
 };
 use siding_values::Result;
 
 use super::itinerary::{self, Itinerary};
 use super::rescue::{Move, for_each_move, has_dead_successor};
 use crate::database::Database;
-use crate::derive::closing::{closed_rows, rule_chain};
+use crate::derive::closing::rule_chain;
 use crate::errors::{from_members, from_store};
 use crate::portions::Portions;
 use crate::read::locator::Locator;
@@ -36,48 +35,10 @@ use crate::read::snapshot;
 use crate::schema::catalog::{Table, stored};
 
 const PREFIX: &[u8] = b"tables/spare ";
-const RETURNED: TableId = TableId(47);
+const RETURNED: TableId = TableId::RETURNED_SPARES;
 const COPY: ColumnId = ColumnId::FIRST_USER;
 const DAY_MICROS: u64 = 24 * 3600 * 1_000_000;
 const KEPT_MICROS: u64 = 30 * DAY_MICROS;
-
-/// Sets aside those of the closed rows of `tables`, and of their children, that this node has written.
-pub(super) fn set_aside(store: &Store, tables: &[Arc<Table>]) -> Result<()> {
-    let stored = store.snapshot();
-    let own = writers_of(&stored, store.node())?;
-    if *stored.holdings() == ScopeSet::Everything || own.is_empty() {
-        return Ok(());
-    }
-    let closed = tables.iter().flat_map(|it| closed_rows(&stored, it.oid));
-    let mut keys = closed.collect::<Result<Vec<_>>>()?;
-    let (mut portions, mut reached) = (Portions::new(store, &stored), BTreeSet::new());
-    while !keys.is_empty() {
-        keys.sort_unstable();
-        for &key in &keys {
-            let row = stored.document(key).map_err(from_store)?;
-            let mut writes = row.all_cells().flat_map(|cell| cell.version.sources());
-            if row.is_visible() && writes.any(|it| own.contains(&it.author)) {
-                let mut value = vec![0];
-                row.encode(&mut value);
-                portions.draft()?.put_local(&local_key(key), &value);
-            }
-        }
-        keys = stored.children(&keys).map_err(from_store)?;
-        keys.retain(|it| reached.insert(*it));
-    }
-    portions.finish()
-}
-
-fn writers_of(stored: &Snapshot, node: NodeId) -> Result<BTreeSet<WriterId>> {
-    let mut writers = BTreeSet::new();
-    for found in stored.heads(ScopeId::GLOBAL, WriterId::MIN..=WriterId::MAX) {
-        let (writer, head) = found.map_err(from_store)?;
-        if head.origin.node == node {
-            writers.insert(writer);
-        }
-    }
-    Ok(writers)
-}
 
 fn local_key(key: RowKey) -> Vec<u8> {
     [PREFIX, &key.to_bytes()].concat()

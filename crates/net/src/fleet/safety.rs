@@ -1,0 +1,266 @@
+//! The one test of whether a copy may be let go.
+//!
+//! A write is *safe* if two depots have it, or one and its latest backup. No single loss or restore of a node can then take it.
+//! A wipe, a table's first move to scopes and the revocation of a depot all ask [`Safety`], each about its own [`Claim`].
+//! Attachments in custody are held to the same rule by their receipts.
+//!
+//! Nothing is inferred from what peers were once seen to have. The claim goes in signed *questions* to the depots that hold
+//! its scopes, and each answers with a signed *voucher*. Only a tablet's wipe may rest on an earlier voucher, for the very same page,
+//! from a depot that does not answer now and is not known to have been restored, revoked or given other scopes since.
+//!
+//! `claim.rs` says what is asked, `post.rs` carries it, `keeping.rs` is a depot's answer, and `vouchers.rs` remembers those.
+
+mod claim;
+mod keeping;
+mod post;
+mod vouchers;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use siding_store::{Dependency, NodeId, ScopeId};
+use siding_sync::Authority;
+
+pub(crate) use self::claim::Claim;
+pub(crate) use self::keeping::record_backup;
+pub(crate) use self::post::{Mailbox, hear};
+pub(crate) use self::vouchers::Vouchers;
+use crate::Result;
+use crate::node::Node;
+use crate::vouching::{Kept, Page, Risk};
+
+/// How many pages are asked about together.
+const PAGES_AT_ONCE: usize = 32;
+/// A question and its voucher may each cross several links.
+const ROUND_TRIPS: u32 = 4;
+/// How often a wait looks whether it is cancelled, and whether receipts have come.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// How hard an answer is tried for.
+#[derive(Clone, Copy)]
+pub struct Effort<'a> {
+    /// How long a depot is waited for, besides the time that the links take.
+    pub patience: Duration,
+    /// Nobody is asked again what was asked this recently.
+    pub reuse: Duration,
+    pub is_cancelled: &'a dyn Fn() -> bool,
+}
+
+impl Effort<'_> {
+    /// Asks afresh.
+    pub fn of(patience: Duration) -> Self {
+        Self {
+            patience,
+            reuse: Duration::ZERO,
+            is_cancelled: &|| false,
+        }
+    }
+}
+
+/// Tells what is at risk. `None` always means that all is safe.
+pub struct Safety<'a> {
+    node: &'a Arc<Node>,
+    effort: Effort<'a>,
+    /// If this node is leaving the fleet: the only depots that count.
+    remaining: Option<&'a [NodeId]>,
+    /// Whether a depot that does not answer is taken at its last word.
+    trusts_absent: bool,
+}
+
+impl<'a> Safety<'a> {
+    pub(crate) fn new(node: &'a Arc<Node>, effort: Effort<'a>) -> Self {
+        Self {
+            node,
+            effort,
+            remaining: None,
+            trusts_absent: false,
+        }
+    }
+
+    pub(crate) fn counting_only(self, remaining: &'a [NodeId]) -> Self {
+        Self {
+            remaining: Some(remaining),
+            ..self
+        }
+    }
+
+    /// For these lanes up to these positions, with their ordinary large values.
+    pub fn risk_to_heads(&self, heads: &[Dependency]) -> Result<Option<Risk>> {
+        self.risk_to(&Claim::of_heads(heads.iter().copied()))
+    }
+
+    /// For all that this node has now, whoever wrote it, but for its local tables. What was safe stays so when the link goes.
+    pub fn risk_to_everything(mut self) -> Result<Option<Risk>> {
+        self.trusts_absent = true;
+        self.risk_to_node(&Claim::of_node(self.node)?)
+    }
+
+    /// The same, with the `claim` of an earlier moment.
+    pub(crate) fn risk_to_node(&self, claim: &Claim) -> Result<Option<Risk>> {
+        let node = self.node;
+        if node.store.is_damaged() || node.store.needs_salvage() || node.catch_up.waiting().is_some()
+        {
+            return Ok(Some(Risk::Unknown));
+        }
+        if let Some(risk) = self.risk_to(claim)? {
+            return Ok(Some(risk));
+        }
+        if !node.in_doubt()?.is_empty() {
+            return Ok(Some(Risk::InDoubt));
+        }
+        // After the vouchers, since one may tell of a restore, which takes its depot's receipts back.
+        let deadline = self.deadline();
+        let is_leaving = self.remaining.is_some();
+        while node.replica.blobs().unsafe_files(is_leaving)? > 0 {
+            if self.is_over(deadline) {
+                return Ok(Some(Risk::Attachments));
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(None)
+    }
+
+    fn risk_to(&self, claim: &Claim) -> Result<Option<Risk>> {
+        for pages in claim.pages().chunks(PAGES_AT_ONCE) {
+            if let Some(risk) = self.risk_to_pages(pages)? {
+                return Ok(Some(risk));
+            }
+        }
+        Ok(None)
+    }
+
+    fn risk_to_pages(&self, pages: &[Page]) -> Result<Option<Risk>> {
+        let (node, deadline) = (self.node, self.deadline());
+        let now = Instant::now();
+        let fresh_from = now.checked_sub(self.effort.reuse).unwrap_or(now);
+        let mut open = Vec::new();
+        for page in pages {
+            let mut own = Vec::new();
+            if self.counts(node.id, page.scope) {
+                own.push(keeping::kept_here(node, page)?);
+            }
+            if judge(page, &own).is_some() {
+                let others = self.other_depots_of(page.scope)?;
+                if !others.is_empty() && !node.vouchers.was_asked_since(page, fresh_from) {
+                    post::ask(node, page);
+                }
+                open.push((page, own, others));
+            }
+        }
+        for (page, own, others) in open {
+            loop {
+                let seen = node.vouchers.arrivals.count();
+                let is_over = self.is_over(deadline);
+                let goes_by_memory = is_over && self.trusts_absent && !self.is_cancelled();
+                let since = (!goes_by_memory).then_some(fresh_from);
+                let mut answers = node.vouchers.answers(node, page, &others, since);
+                let have_all_answered = answers.len() == others.len();
+                answers.extend(own.iter().cloned());
+                match judge(page, &answers) {
+                    None => break,
+                    risk if have_all_answered || is_over => return Ok(risk),
+                    Some(_) => node.vouchers.arrivals.wait(seen, POLL_INTERVAL),
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether the copy of `scope` that `depot` has is one of those that make it safe.
+    fn counts(&self, depot: NodeId, scope: ScopeId) -> bool {
+        let is_remaining = |remaining: &[NodeId]| depot != self.node.id && remaining.contains(&depot);
+        self.remaining.is_none_or(is_remaining) && is_depot_of(self.node, depot, scope)
+    }
+
+    fn other_depots_of(&self, scope: ScopeId) -> Result<BTreeSet<NodeId>> {
+        let census = self.node.authority.census()?;
+        let depots = census.depots.iter().map(|depot| depot.node);
+        Ok(depots
+            .filter(|depot| *depot != self.node.id && self.counts(*depot, scope))
+            .collect())
+    }
+
+    /// Until when to wait for what is asked now.
+    fn deadline(&self) -> Instant {
+        let connections = self.node.connections();
+        let heard = connections.iter().filter(|it| !it.line.is_silent());
+        let slowest = heard.map(|it| it.line.reading().round_trip).max();
+        let wait = slowest.map(|trip| self.effort.patience + ROUND_TRIPS * trip);
+        Instant::now() + wait.unwrap_or_default()
+    }
+
+    fn is_over(&self, deadline: Instant) -> bool {
+        Instant::now() >= deadline || self.is_cancelled()
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.node.is_stopping.load(Ordering::Relaxed) || (self.effort.is_cancelled)()
+    }
+}
+
+/// Whether `depot` is in good standing, and is to go on holding `scope`.
+fn is_depot_of(node: &Node, depot: NodeId, scope: ScopeId) -> bool {
+    let member = node.authority.member(depot);
+    member.is_some_and(|it| it.holdings.contains(scope))
+        && node.is_depot(depot)
+        && !node.authority.has_left(&depot)
+}
+
+/// The rule. Each of `answers` says how one depot keeps the entries of `page`.
+fn judge(page: &Page, answers: &[Vec<Kept>]) -> Option<Risk> {
+    let mut risk = None;
+    for (index, entry) in page.entries.iter().enumerate() {
+        let kept = answers.iter().map(|answer| answer[index]);
+        let copies: usize = kept
+            .map(|kept| match kept {
+                Kept::Not => 0,
+                Kept::OnDisk => 1,
+                Kept::BackedUp => 2,
+            })
+            .sum();
+        match copies {
+            2.. => {}
+            _ if entry.file.is_some() => return Some(Risk::Attachments),
+            1 => risk = Some(Risk::OnOneDepot),
+            0 => return Some(Risk::OnNoDepot),
+        }
+    }
+    risk
+}
+
+#[cfg(test)]
+mod tests {
+    use siding_store::Dot;
+
+    use super::*;
+    use crate::vouching::Kept::{BackedUp, Not, OnDisk};
+    use crate::vouching::{Entry, kept_in, runs_of};
+
+    #[test]
+    fn each_write_needs_two_depots_or_one_and_its_backup() {
+        let entry = Entry {
+            dot: Dot::MIN,
+            file: None,
+        };
+        let page = Page {
+            scope: ScopeId::GLOBAL,
+            entries: vec![entry; 2],
+        };
+        let risk = |answers: &[[Kept; 2]]| judge(&page, &Vec::from_iter(answers.iter().map(Vec::from)));
+        assert_eq!(risk(&[]), Some(Risk::OnNoDepot));
+        assert_eq!(risk(&[[OnDisk, Not]]), Some(Risk::OnNoDepot));
+        assert_eq!(risk(&[[BackedUp, OnDisk]]), Some(Risk::OnOneDepot));
+        assert_eq!(risk(&[[OnDisk, Not], [Not, OnDisk]]), Some(Risk::OnOneDepot));
+        assert_eq!(risk(&[[BackedUp, BackedUp]]), None);
+        assert_eq!(risk(&[[BackedUp, OnDisk], [Not, OnDisk]]), None);
+    }
+
+    #[test]
+    fn a_short_voucher_vouches_for_no_more() {
+        let runs = runs_of(&[OnDisk, OnDisk, BackedUp]);
+        let kept = Vec::from_iter(kept_in(&runs).take(4));
+        assert_eq!(kept, [OnDisk, OnDisk, BackedUp, Not]);
+    }
+}

@@ -1,0 +1,103 @@
+//! What must be safe before some copy goes.
+
+use std::collections::BTreeMap;
+
+use siding_store::{Dependency, Dot, ScopeId, Seq, Snapshot, WriterId};
+
+use crate::Result;
+use crate::node::Node;
+use crate::vouching::{Entry, PAGE_ENTRIES, Page};
+
+/// How many of a lane's last positions are first searched for work. Each further search is that many times as long.
+const FIRST_SEARCH: Seq = 16;
+
+pub(crate) struct Claim {
+    pages: Vec<Page>,
+}
+
+impl Claim {
+    pub fn of_heads(heads: impl IntoIterator<Item = Dependency>) -> Self {
+        let mut furthest = BTreeMap::<_, Seq>::new();
+        for head in heads {
+            let position = furthest.entry(head.lane()).or_default();
+            *position = head.position.max(*position);
+        }
+        let mut claim = Self { pages: Vec::new() };
+        for ((scope, writer), position) in furthest {
+            let dot = Dot { writer, position };
+            claim.push(scope, Entry { dot, file: None });
+        }
+        claim
+    }
+
+    /// All the work that is on `node`: applied, held back, or in files that it keeps for good.
+    pub fn of_node(node: &Node) -> Result<Self> {
+        // A held batch may be applied meanwhile, so those are read before the snapshot.
+        let mut heads = node.replica.held_heads();
+        let snapshot = node.store.snapshot();
+        for scope in snapshot.scopes()? {
+            if scope == ScopeId::LOCAL {
+                continue;
+            }
+            for found in snapshot.heads(scope, WriterId::MIN..=WriterId::MAX) {
+                let (writer, head) = found?;
+                let head = Dependency::at((scope, writer), head.position);
+                heads.extend(last_work(&snapshot, head)?);
+            }
+        }
+        let mut claim = Self::of_heads(heads);
+        let mut files = node.replica.blobs().kept_files(&snapshot)?;
+        files.sort_by_key(|(_, write)| write.scope);
+        for (id, write) in files {
+            let dot = Dot {
+                writer: write.writer,
+                position: write.position,
+            };
+            let file = Some(id);
+            claim.push(write.scope, Entry { dot, file });
+        }
+        Ok(claim)
+    }
+
+    pub fn pages(&self) -> &[Page] {
+        &self.pages
+    }
+
+    fn push(&mut self, scope: ScopeId, entry: Entry) {
+        match self.pages.last_mut() {
+            Some(page) if page.scope == scope && page.entries.len() < PAGE_ENTRIES => {
+                page.entries.push(entry);
+            }
+            _ => self.pages.push(Page {
+                scope,
+                entries: vec![entry],
+            }),
+        }
+    }
+}
+
+/// The last write up to `head` that is users' work.
+///
+/// A lane also has what nodes write by themselves. A depot does so just after a backup, which would otherwise never be enough.
+fn last_work(snapshot: &Snapshot, head: Dependency) -> Result<Option<Dependency>> {
+    let dot = |position| Dot {
+        writer: head.writer,
+        position,
+    };
+    let (mut end, mut length) = (head.position, FIRST_SEARCH);
+    while end > 0 {
+        let before = end.saturating_sub(length);
+        let mut last = None;
+        for item in snapshot.item_keys(head.scope, dot(before + 1)..=dot(end)) {
+            let (place, key) = item?;
+            if key.table.is_work() {
+                last = last.max(Some(place.position));
+            }
+        }
+        if let Some(position) = last {
+            return Ok(Some(Dependency { position, ..head }));
+        }
+        (end, length) = (before, length.saturating_mul(FIRST_SEARCH));
+    }
+    Ok(None)
+}

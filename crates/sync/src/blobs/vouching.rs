@@ -1,0 +1,82 @@
+//! The large values that a node keeps for good, as the test of what is safe sees them. Those in custody go by receipts.
+
+use siding_store::{BlobId, Dependency, ScopeId, Snapshot, Version};
+
+use super::Exchange;
+use super::records::{self, BACKUP};
+use super::reference::Reference;
+use crate::error::Result;
+
+/// How a depot has a large value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileState {
+    /// It lacks the bytes, or may evict them.
+    Lacking,
+    /// It is an attachment that the depot never evicts.
+    Kept,
+    /// The same, and the latest backup has it too.
+    BackedUp,
+    /// Having the write is enough: it is an ordinary value that is here, or no cell refers to it any more.
+    AsItsWrite,
+}
+
+impl Exchange {
+    /// The ordinary values that are here, and the attachments that this node is a keeper of, each with its write.
+    pub fn kept_files(&self, snapshot: &Snapshot) -> Result<Vec<(BlobId, Dependency)>> {
+        let is_keeper = self.state.lock().role.is_keeper;
+        let mut files = Vec::new();
+        for found in snapshot.blobs(None) {
+            let (id, is_attachment) = found?;
+            if (is_keeper || !is_attachment)
+                && self.store.blobs().has(&id)
+                && let Some(reference) = Reference::find(snapshot, id)?
+                && reference.dot.scope != ScopeId::LOCAL
+                && (!reference.is_attachment || self.state.lock().keeps(&reference))
+            {
+                files.push((id, reference.dot));
+            }
+        }
+        Ok(files)
+    }
+
+    /// How this depot has `id`.
+    pub fn file_state(&self, snapshot: &Snapshot, id: BlobId) -> Result<FileState> {
+        let Some(reference) = Reference::find(snapshot, id)? else {
+            return Ok(FileState::AsItsWrite);
+        };
+        if !self.store.blobs().has(&id) {
+            return Ok(FileState::Lacking);
+        } else if !reference.is_attachment {
+            return Ok(FileState::AsItsWrite);
+        } else if !self.state.lock().keeps(&reference) {
+            return Ok(FileState::Lacking);
+        }
+        let saved = records::read::<Version>(snapshot, &records::key(BACKUP, id))?;
+        Ok(match saved {
+            Some(saved) if saved >= reference.version => FileState::BackedUp,
+            _ => FileState::Kept,
+        })
+    }
+
+    /// The write of `id`, if that is an ordinary value which a row shows, and is not listed as lost.
+    pub fn write_of_ordinary(&self, snapshot: &Snapshot, id: BlobId) -> Result<Option<Dependency>> {
+        let Some(reference) = Reference::find(snapshot, id)?.filter(|it| !it.is_attachment) else {
+            return Ok(None);
+        };
+        let document = snapshot.document(id.row)?;
+        let mut shown = document.columns().filter_map(|cell| cell.blob(id.row));
+        let is_shown = document.is_here() && shown.any(|(blob, _)| blob == id);
+        Ok((is_shown && snapshot.loss_id(id)?.is_none()).then_some(reference.dot))
+    }
+
+    /// How many files in this node's custody are not yet on two keepers, or one and its latest backup.
+    pub fn unsafe_files(&self, _is_leaving: bool) -> Result<u64> {
+        self.finish_scan()?;
+        self.catch_up()?;
+        self.review_keepers();
+        let mut state = self.state.lock();
+        state.make_offers(true);
+        let custody = &state.custody;
+        Ok((custody.owed.len() + custody.reached.len() + custody.missed.len()) as u64)
+    }
+}
