@@ -1,5 +1,5 @@
 """A tablet that is still in the fleet has let go of its photographs, and the only keeper that has them is revoked without force."""
-from rig import LAN, Profile, case, expected_failure, until
+from rig import LAN, Profile, case, until
 from steps_photos import ATTACH, MB, SCOPE, TABLE, back_up, local, restore, siding, take
 from steps_sync import founder
 
@@ -81,7 +81,6 @@ def depot_that_joined_after_the_photographs_and_becomes_a_keeper_spares_the_last
     is_spared(f, new)
 
 
-@expected_failure
 @case("loss", "TOOLS-400")
 def keeper_of_evicted_photographs_is_revoked_while_it_is_switched_off(f):
     old, tablet = old_and_tablet(f)

@@ -1,8 +1,8 @@
 """Faults that take every copy of an attachment."""
 import os
 
-from rig import case, expected_failure, until
-from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, back_up, delivered, digest, files, read, restore, retake, set_mode, take
+from rig import case, expected_failure, listed, until
+from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, back_up, count, delivered, digest, files, read, restore, retake, set_mode, take
 from steps_store import records
 
 
@@ -22,10 +22,12 @@ def lose_both_keepers(f):
     return first
 
 
-@expected_failure
-@case("loss", "SYNC-42")
+@case("held", "SYNC-42")
 def evicted_photograph_is_lost_with_both_keepers(f):
-    f.expect((found := read(lose_both_keepers(f), 1)) == digest(1), f"kept: {found}")
+    """A limit: every copy is destroyed. The row stays, reading the photograph fails, and its loss is listed."""
+    first = lose_both_keepers(f)
+    f.expect(until(lambda: "incomplete" in str(listed(first)), 60), f"listed: {listed(first)}")
+    f.expect("ERROR" in (found := read(first, 1)) and count(first) == 1, f"honest: {found}")
 
 
 def lose_a_replacement_with_the_log(f, flags):

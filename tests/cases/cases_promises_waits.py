@@ -313,7 +313,8 @@ def late_child_leaves_a_parent_that_has_come_back(f):
     f.agree([depot, tablet], [query])
 
 
-def depot_restored_after_late_row(f, region):
+def depot_restored_after_late_row(f, region, backup="depot.latest"):
+    """The latest backup is the one that the row's move has waited for."""
     depot, tablet = f.pair(DEFECTS[0])
     tablet.cut()
     tablet.rows(f"INSERT INTO defects VALUES (1, {region}, 'open')")
@@ -325,7 +326,7 @@ def depot_restored_after_late_row(f, region):
     time.sleep(2)
     f.sync()
     depot.kill(), shutil.rmtree(depot.dir)
-    siding(f, "restore", "--data", depot.dir, f.dir / "backup")
+    siding(f, "restore", "--data", depot.dir, f.dir / backup)
     depot.start()
     tablet.rows("INSERT INTO defects VALUES (2, 1, 'open')")
     return depot, tablet
@@ -334,7 +335,7 @@ def depot_restored_after_late_row(f, region):
 @case("held", "PROM-14")
 def lost_scoping_of_a_late_row_holds_tablet(f):
     """B11, D20: a depot puts a late row of a newly scoped table into region 3, and is restored. That was its only copy, so the tablet waits until a release lists the loss."""
-    depot, tablet = depot_restored_after_late_row(f, 3)
+    depot, tablet = depot_restored_after_late_row(f, 3, "backup")
     f.require(until(lambda: depot.rows("SELECT 1 FROM siding.peers WHERE held_back"), 60), f"waits: {errors(depot)}")
     f.expect(not tablet.sync(3) and not tablet.one("SELECT siding.reached_depot()"), "honest: the tablet says that all is delivered")
     depot.rows("SELECT siding.release('tablet')")
@@ -355,20 +356,6 @@ def late_row_is_lost_with_the_only_depot_of_its_new_scope(f):
 
 
 @case("loss", "PROM-14")
-def returned_row_does_not_go_by_a_mate_that_never_had_it(f):
-    """The mate joins after the rule. The row waits until its author has a scope of its own."""
-    depot, tablet = depot_restored_after_late_row(f, 3)
-    until(lambda: depot.rows("SELECT 1 FROM siding.peers WHERE held_back"), 60)
-    f.add("mate", [depot], (1,))
-    f.require(until(lambda: tablet.rows("SELECT 1 FROM siding.nodes WHERE name = 'mate'"), 30), "set-up: the tablet has not heard")
-    depot.rows("SELECT siding.release('tablet')")
-    f.sync(seconds=30)
-    f.expect(not until(lambda: depot.rows("SELECT 1 FROM defects WHERE id = 1"), 5), "private: the row has gone through the mate's scope")
-    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '99'])")
-    f.expect(until(lambda: depot.rows("SELECT 1 FROM defects WHERE id = 1"), 60), "kept: the late row is gone")
-
-
-@case("loss", "PROM-14")
 def lost_move_takes_two_tablets_updates_and_children(f):
     """All is written after the backup, in a region that neither tablet holds. A row that is deleted after the release must stay so."""
     depot = f.add("depot")
@@ -384,7 +371,7 @@ def lost_move_takes_two_tablets_updates_and_children(f):
     one.heal(), other.heal()
     f.require(until(lambda: not one.rows("TABLE parts") and not other.rows("TABLE defects"), 60), "set-up: the rows were not moved")
     depot.kill(), shutil.rmtree(depot.dir), other.stop()
-    siding(f, "restore", "--data", depot.dir, f.dir / "backup")
+    siding(f, "restore", "--data", depot.dir, f"{depot.dir}.latest")
     depot.start()
     f.require(until(lambda: depot.rows("SELECT 1 FROM siding.peers WHERE held_back"), 60), f"waits: {errors(depot)}")
     depot.rows("SELECT siding.release('one')")

@@ -1,5 +1,5 @@
 """What a depot shows while a release has it rescue the rows of a lost move."""
-from cases_sync_spares import lose_the_move
+from cases_sync_lost_moves import lose_the_move
 from rig import by_hand, case, connect, until
 from steps_schema import ask
 from steps_sync import DEFECTS, bulk

@@ -1,6 +1,6 @@
 """Statements that reach a table without naming it, while a release has the depot rescue that table's rows."""
 from cases_sync_rescued_rows import LATE, ROWS
-from cases_sync_spares import lose_the_move
+from cases_sync_lost_moves import lose_the_move
 from rig import by_hand, case, connect, until
 from steps_schema import ask
 from steps_sync import DEFECTS, bulk

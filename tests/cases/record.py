@@ -1041,7 +1041,7 @@ class Faults:
                         return
                     self.down(depot)
                 try:
-                    if self.order(rng, f"SELECT siding.revoke('{depot.name}')"):
+                    if self.order(rng, f"SELECT siding.revoke('{depot.name}', force => true)"):
                         depot.copy, depot.was_revoked, depot.invite = None, True, invite
                         has_heard = lambda: sql(f"SELECT bool_and(shut_out IS NOT NULL) FROM siding.nodes WHERE name = '{depot.name}'")[0][0]  # noqa: E731
                         self.ask_again(sql, delivered, "revoked", has_heard, [n for n in self.depots() if n is not depot])

@@ -66,6 +66,14 @@ def restore(f, node, wait=True):
     return node.start(wait)
 
 
+def restore_latest(f, node):
+    """From the backup that the depot has asked for before a move, if it has."""
+    f.backup_job.catch_up()
+    if os.path.exists(f"{node.dir}.latest"):
+        os.replace(f"{node.dir}.latest", f"{node.dir}.backup")
+    return restore(f, node)
+
+
 def comes_to(f, what, node, sql, wanted, seconds=60):
     until(lambda: answer(node, sql) == wanted, seconds, 0.5)
     got = answer(node, sql)

@@ -146,6 +146,11 @@ impl Import {
         Ok(Target::connect(&self.options.to)?.advice()?)
     }
 
+    /// Whether some rows have yet to move to their scopes.
+    pub fn has_closed_rows(&self) -> Result<bool> {
+        Ok(Target::connect(&self.options.to)?.has_closed_rows()?)
+    }
+
     fn fill(
         &self,
         target: &mut Target,

@@ -93,6 +93,12 @@ impl Target {
         rows.iter().map(read).collect()
     }
 
+    /// Whether some table's rows are closed, as a scope rule in the file of rules leaves them in a fleet with one depot.
+    pub fn has_closed_rows(&mut self) -> Result<bool, Failure> {
+        let sql = "SELECT EXISTS (SELECT FROM siding.rules WHERE rule = 'closed_rows')";
+        Ok(self.client.query_one(sql, &[])?.try_get(0)?)
+    }
+
     pub fn has_relation(&mut self, name: &str) -> Result<bool, Failure> {
         Ok(self
             .client

@@ -104,6 +104,12 @@ pub fn run(options: Options) -> Result<()> {
             .context("all was copied, but siding.advice could not be read")?,
     );
     println!("Imported {} tables with {rows} rows.", import.size().0);
+    if import.has_closed_rows()? {
+        println!(
+            "Some rows were given a scope rule after the copy. They are read-only, and on every node, until a second depot \
+             or a backup has them. Run `siding backup` now; siding.rules shows what else they await."
+        );
+    }
     Ok(())
 }
 

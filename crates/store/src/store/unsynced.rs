@@ -281,6 +281,17 @@ impl Store {
         lanes
     }
 
+    /// How far this node's commits reached in the scopes that it has given up, and so has no heads of.
+    pub fn given_up_writes(&self) -> Vec<Dependency> {
+        let mut writes = Vec::new();
+        for (name, trail) in &self.shared.tally.lock().trails {
+            if matches!(name, TrailName::Closed(_)) {
+                writes.extend(trail.stretches.iter().flat_map(|stretch| &stretch.reach));
+            }
+        }
+        writes
+    }
+
     /// Takes in where the heads of `peer` are in the lanes that [`Store::own_lanes`] gave for `only_given_up`. Tells
     /// whether it lacks commits that it was seen to have.
     pub fn note_heads(

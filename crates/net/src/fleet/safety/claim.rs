@@ -30,11 +30,12 @@ impl Claim {
         claim
     }
 
-    /// All the work that is on `node`: applied, held back, or in files that it keeps for good.
+    /// All the work that is on `node`: applied, held back, or in files that it keeps for good. Its own counts even if it has handed that over.
     pub fn of_node(node: &Node) -> Result<Self> {
         // A held batch may be applied meanwhile, so those are read before the snapshot.
         let mut heads = node.replica.held_heads();
         let snapshot = node.store.snapshot();
+        heads.extend(node.store.given_up_writes());
         for scope in snapshot.scopes()? {
             if scope == ScopeId::LOCAL {
                 continue;

@@ -1,17 +1,15 @@
-"""The copies that tablets keep of rows that have moved to their first scopes, and return if that move is lost."""
-import time
-
-from rig import by_hand, case, expected_failure, skewed
+"""Rows that have moved to their first scopes are kept, although the depot that moved them is restored from its latest backup."""
+from rig import case, skewed
 from steps_holds import ALL, asks_for_a_release, reaches
 from steps_privacy import SECRET, expect_not_in_folder, files_with
 from steps_promises import QUICK_COLLECTION
-from steps_sync import DEFECTS, back_up, comes_to, founder, restore
+from steps_sync import DEFECTS, back_up, comes_to, founder, restore_latest
 
 LATE_ROW = "INSERT INTO defects VALUES (2, 3, 'late')"
 
 
 def lose_the_move(f, depot, author, write):
-    """The depot moves the author's late `write` to region 3, and is restored to before it had that."""
+    """The depot moves the author's late `write` to region 3, and is restored to before that move."""
     f.settle()
     author.cut()
     depot.rows("SELECT siding.set_scope_column('defects', 'region', freeze => true)")
@@ -20,7 +18,7 @@ def lose_the_move(f, depot, author, write):
     author.heal()
     reaches(f, author, ALL, [])
     f.sync()
-    restore(f, depot)
+    restore_latest(f, depot)
     asks_for_a_release(f, depot)
 
 
@@ -52,9 +50,6 @@ def newcomer_is_there_at_the_release(f, scopes):
     f.sync(newcomer)
     f.require(not files_with(newcomer, SECRET), "set-up: the newcomer has the value before the release")
     depot.rows("SELECT siding.release('tablet')")
-    if 2 in scopes:
-        f.sync()
-        depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2', '99'])")
     reaches(f, depot, ALL, [("2", SECRET)])
     expect_not_in_folder(f, depot, newcomer)
 
@@ -124,14 +119,12 @@ def release_without_a_spare(f, write, meanwhile=lambda depot, tablet: None):
     return depot
 
 
-@expected_failure
 @case("loss", "PROM-14")
 def late_row_is_lost_with_its_move_and_its_author(f):
     depot = release_without_a_spare(f, LATE_ROW, lambda _, tablet: tablet.kill())
     comes_to(f, "kept", depot, ALL, [("1", "open"), ("2", "late")], 5)
 
 
-@expected_failure
 @case("loss", "PROM-14")
 def late_row_with_a_large_value_is_lost_with_its_move(f):
     depot = release_without_a_spare(f, "INSERT INTO defects VALUES (2, 3, repeat('x', 50000))")
@@ -149,19 +142,45 @@ def release_comes_after(f, days):
         depot.stop(), tablet.stop()
         depot.env = tablet.env = skewed(days * 86400)
         tablet.start()
-        time.sleep(8)
         asks_for_a_release(f, depot.start())
     return release_without_a_spare(f, LATE_ROW, wait)
 
 
-@by_hand("nothing shows when the tablet has reviewed its spares, so it waits for a time")
-@expected_failure
 @case("loss", "PROM-14")
 def late_row_is_lost_if_its_move_is_released_after_30_days(f):
     comes_to(f, "kept", release_comes_after(f, 31), ALL, [("1", "open"), ("2", "late")], 20)
 
 
-@by_hand("its case is run by hand")
 @case("held", "PROM-14")
 def late_row_is_kept_if_its_move_is_released_after_29_days(f):
     comes_to(f, "kept", release_comes_after(f, 29), ALL, [("1", "open"), ("2", "late")])
+
+def author_writes_the_successor(f, write, wanted):
+    """Row 5 shows that the spares have been merged."""
+    depot, tablet = f.pair(DEFECTS[0])
+    tablet.cut()
+    depot.rows("SELECT siding.set_scope_column('defects', 'region', freeze => true)")
+    back_up(f, depot)
+    tablet.rows("INSERT INTO defects VALUES (2, 3, 'late'), (5, 3, 'late')")
+    tablet.heal()
+    reaches(f, tablet, ALL, [])
+    depot.rows("UPDATE defects SET region = 1 WHERE id = 2")
+    reaches(f, tablet, ALL, [("2", "late")])
+    tablet.rows(write)
+    f.sync()
+    restore_latest(f, depot)
+    asks_for_a_release(f, depot)
+    depot.rows("SELECT siding.release('tablet')")
+    reaches(f, depot, "SELECT note FROM defects WHERE id = 5", [("late",)])
+    comes_to(f, "kept", depot, ALL, [*wanted, ("5", "late")], 3)
+
+
+@case("loss", "CORE-306")
+def spare_brings_back_a_row_that_its_author_has_deleted(f):
+    """The delete is in the tablet's own scope, of which nothing was lost."""
+    author_writes_the_successor(f, "DELETE FROM defects", [])
+
+
+@case("held")
+def control_spare_leaves_its_authors_later_update(f):
+    author_writes_the_successor(f, "UPDATE defects SET note = 'newer'", [("2", "newer")])

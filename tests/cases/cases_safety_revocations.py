@@ -1,0 +1,79 @@
+"""A depot is revoked only on its own word that all which it has is safe without it."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+from rig import answer, case
+from steps_photos import ATTACH, SCOPE, TABLE, local, take
+from steps_holds import reaches
+from steps_sync import back_up, founder
+
+REVOKE = "SELECT siding.revoke('old')"
+STANDING = "SELECT count(*) FROM siding.nodes WHERE shut_out IS NULL"
+
+
+def depots(f, *names):
+    """`old` has a row with a photograph, and so do all the others, which call it and each other."""
+    nodes = [founder(f, TABLE, SCOPE, ATTACH, name="old")]
+    take(nodes[0], [1])
+    for name in names:
+        nodes.append(f.add(name, nodes[:]))
+    f.settle()
+    for node in nodes:
+        reaches(f, node, "SELECT count(*) FROM siding.attachments WHERE is_local", [("1",)])
+    return nodes
+
+
+def is_refused(f, node, words):
+    said = answer(node, REVOKE)
+    f.require("55000" in said and words in said, f"refused: {said}")
+
+
+@case("held", "TOOLS-400")
+def depot_with_one_successor_is_revoked_after_its_backup(f):
+    old, new = depots(f, "new")
+    back_up(f, old)
+    is_refused(f, new, "siding backup")
+    back_up(f, new)
+    f.expect((said := answer(new, REVOKE)) == [("",)], f"revokes: {said}")
+
+
+@case("held", "TOOLS-400")
+def depot_with_two_successors_is_revoked_at_once(f):
+    _, new, _ = depots(f, "new", "other")
+    f.expect((said := answer(new, REVOKE)) == [("",)] and local(new) == 1, f"revokes: {said}")
+
+
+@case("held", "TOOLS-400")
+def depot_that_revokes_itself_needs_its_own_word_too(f):
+    old, new = depots(f, "new")
+    is_refused(f, old, "siding backup")
+    back_up(f, new)
+    f.expect((said := answer(old, REVOKE)) == [("",)], f"revokes: {said}")
+
+
+@case("loss", "TOOLS-400")
+def absent_depot_is_revoked_only_by_force(f):
+    old, new, _ = depots(f, "new", "other")
+    old.stop()
+    is_refused(f, new, "force => true")
+    new.rows("SELECT siding.revoke('old', force => true)")
+
+
+@case("held", "TOOLS-400")
+def revocation_heeds_the_statement_timeout(f):
+    """The depot is frozen, so its link looks alive and its word never comes."""
+    old, new, _ = depots(f, "new", "other")
+    old.proc.send_signal(signal.SIGSTOP)
+    state = new.state(f"SET statement_timeout = 200; {REVOKE}")
+    old.proc.send_signal(signal.SIGCONT)
+    f.expect(state == "57014" and new.one(STANDING) == 3, f"cancelled: {state}")
+
+
+@case("held", "TOOLS-400")
+def two_depots_that_are_revoked_at_once_do_not_count_on_each_other(f):
+    old, new, other = depots(f, "new", "other")
+    with ThreadPoolExecutor() as pool:
+        calls = [pool.submit(new.state, REVOKE), pool.submit(other.state, "SELECT siding.revoke('other')")]
+    states = [call.result() for call in calls]
+    f.expect("55000" in states, f"refused: the calls gave {states}, and only one depot is left")
