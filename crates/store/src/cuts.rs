@@ -26,9 +26,11 @@
 //!
 //! Some changes make a snapshot that does not follow from the earlier ones, such as a repair or a change of scopes. They begin
 //! a new *generation*, which forgets all cuts in one write. So does taking a row that they have out of the global scope.
-//! `write/cutter.rs` does the writing.
+//! `cuts/cutter.rs` does the writing.
 
+pub(crate) mod cutter;
 pub(crate) mod items;
+pub(crate) mod keeper;
 
 use std::ops::RangeInclusive;
 
@@ -129,7 +131,7 @@ pub(crate) struct StoredCut {
     pub(crate) commits: Commits,
 }
 
-/// How far the clients' commits had come at a cut (`write/unsynced.rs`).
+/// How far the clients' commits had come at a cut (`delivery/unsynced.rs`).
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Commits {
     pub(crate) last_number: u64,

@@ -4,5 +4,8 @@ pub(crate) mod ahead;
 pub(crate) mod deaths;
 pub(crate) mod forget;
 pub(crate) mod last_writes;
+pub(crate) mod leftovers;
+pub(crate) mod live_set;
+pub(crate) mod stub_receipts;
 mod surveys;
 pub(crate) mod tombstone;

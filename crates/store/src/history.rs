@@ -30,6 +30,8 @@ mod inserts;
 pub(crate) mod page;
 pub(crate) mod pages;
 pub(crate) mod read;
+pub(crate) mod recorder;
+pub(crate) mod recording;
 
 use std::ops::Bound;
 

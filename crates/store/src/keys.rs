@@ -17,7 +17,7 @@
 //! l | whatever the caller says          the same       local data, which is not replicated
 //! m | name                              setting        the store's own
 //! n | number                            notes
-//! o | sequence | index                  footprint      the rows of recent transactions (`write/footprint.rs`)
+//! o | sequence | index                  footprint      the rows of recent transactions (`urgent/footprint.rs`)
 //! p | see `cuts.rs`                                   the heads of earlier snapshots, and the cells that only they have
 //! q | a, or b                           sequence       of the last urgent commit that was packed, and of the last of all
 //! q | p | number                        parcel         urgent transactions, kept as they are sent

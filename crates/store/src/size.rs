@@ -8,6 +8,6 @@ pub(crate) enum Size {
     Small,
     /// A local commit that is too large for that, and still within [`Options::medium_rows`](crate::Options::medium_rows).
     Medium,
-    /// Any other change, every change of the scopes, and a change of the schema unless it passes a merge (`write/evolution.rs`).
+    /// Any other change, every change of the scopes, and a change of the schema unless it passes a merge (`input/evolution.rs`).
     Large,
 }

@@ -16,9 +16,15 @@ use siding_crdt::bytes::Reader;
 use siding_crdt::{Fingerprint, FleetId, NodeKey, ScopeSet, TableId};
 use siding_disk::{Error, Result};
 
-use crate::borders::Borders;
+use crate::cuts::cutter::Cutter;
+use crate::delivery::unsynced::UnsyncedCommits;
 use crate::gc::forget::without_hidden;
+use crate::history::recording::Steps;
+use crate::input::evolution::BusyTables;
+use crate::input::row_ids::RowIds;
+use crate::input::undecided::Undecided;
 use crate::keys::{self, Direction, Sink};
+use crate::moves::borders::Borders;
 use crate::options::Options;
 use crate::read::ranges::{decode_head, head_key};
 use crate::read::recent::Recent;
@@ -29,21 +35,15 @@ use crate::rocks::data_directory::{CONDEMNED, DAMAGED, FORMAT, Folder, KEY_FILE,
 use crate::rocks::deferred_compaction::DeferredCompaction;
 use crate::rocks::engine::{Engine, Writes};
 use crate::rocks::own_heads::{NotedHead, OwnHeads};
+use crate::shared::brake::Brake;
+use crate::shared::{CommitLock, Shared, Writers};
+use crate::sort::run::Scratch;
 use crate::start::upgrade::upgrade_folder;
 use crate::store::Store;
 use crate::store::peer_clocks::PeerClocks;
 use crate::store::upkeep::survey_after_crash;
-use crate::write::brake::Brake;
-use crate::write::cutter::Cutter;
-use crate::write::evolution::BusyTables;
-use crate::write::footprint;
+use crate::urgent::footprint;
 use crate::write::merge::Written;
-use crate::write::recording::Steps;
-use crate::write::row_ids::RowIds;
-use crate::write::run::Scratch;
-use crate::write::shared::{CommitLock, Shared, Writers};
-use crate::write::undecided::Undecided;
-use crate::write::unsynced::UnsyncedCommits;
 
 pub(crate) struct Loaded {
     pub(crate) key: NodeKey,

@@ -68,7 +68,7 @@ fn next_joined(
     let (place, count) = (item.place, item.cells.len());
     while let Some(part) = kept.next_if(|it| it.as_ref().map_or(true, |it| it.place == place)) {
         let mut part = part?;
-        // A thief can have put another row at the dot for a while (`write/room.rs`).
+        // A thief can have put another row at the dot for a while (`item_room.rs`).
         if part.key == item.key {
             item.cells.append(&mut part.cells);
         }

@@ -11,18 +11,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use siding_crdt::{BlobId, Document, Fingerprint, RowKey};
 use siding_disk::{Result, share_out};
 
+use crate::input::changes::Chunk;
+use crate::input::terms::Terms;
 use crate::keys::{self, Sink};
 use crate::read::ranges::{decode_head, head_key};
 use crate::read::snapshot::{Snapshot, row_key};
+use crate::shared::Shared;
 use crate::size::Size;
+use crate::sort::run::Merge;
 use crate::store::Store;
-use crate::write::changes::Chunk;
 use crate::write::merge::{Publisher, spooled};
 use crate::write::rewrite::{Rewriter, Totals};
-use crate::write::run::Merge;
-use crate::write::shared::Shared;
 use crate::write::staged::{Plan, Spool, Staged, Stale};
-use crate::write::terms::Terms;
 
 /// A key that is not as the documents say that it should be.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -16,11 +16,11 @@ use std::collections::BTreeSet;
 use siding_crdt::{ColumnId, Document, Dot, DotSet, Location, RowId, RowKey, ScopeId, Seq};
 use siding_disk::Result;
 
+use crate::gc::live_set::LiveSet;
 use crate::read::snapshot::Snapshot;
 use crate::repair::losses::LOSSES;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::store::Store;
-use crate::write::live_set::LiveSet;
 
 /// The columns before this are those of the list of losses, whose table the rows share.
 const FIRST_COLUMN: u32 = 1 << 16;

@@ -21,13 +21,13 @@ use siding_crdt::{
 };
 use siding_disk::{Error, Result};
 
+use crate::input::write_set::WriteSet;
 use crate::keys;
 use crate::read::ranges::{decode_head, head_key};
 use crate::read::snapshot::{Snapshot, row_key};
 use crate::repair::damaged_database::DamagedDatabase;
 use crate::repair::salvage::{Coverage, Items};
 use crate::rocks::own_heads::NotedHead;
-use crate::write::write_set::WriteSet;
 
 type Lane = (ScopeId, WriterId);
 

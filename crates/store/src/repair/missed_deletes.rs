@@ -21,14 +21,14 @@ use siding_crdt::{
 use siding_disk::Result;
 
 use crate::gc::deaths::DeathRecords;
+use crate::gc::live_set::{LiveSet, Reach};
+use crate::input::write_set::WriteSet;
 use crate::keys;
 use crate::read::ranges::{decode_head, head_key};
 use crate::read::snapshot::{Snapshot, row_key};
 use crate::repair::damaged_database::DamagedDatabase;
 use crate::repair::losses::LOSSES;
 use crate::repair::salvage::Items;
-use crate::write::live_set::{LiveSet, Reach};
-use crate::write::write_set::WriteSet;
 
 /// What is to be done about the scopes in which a copy has missed collected deletes.
 #[derive(Default)]

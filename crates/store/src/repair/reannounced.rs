@@ -13,11 +13,11 @@
 use siding_crdt::{DotSet, Location, RowId, RowKey, ScopeId};
 use siding_disk::Result;
 
+use crate::input::write_set::WriteSet;
 use crate::read::snapshot::Snapshot;
 use crate::repair::holes::{RANGES_MAX, column_of_salvage, places_named_by};
 use crate::repair::losses::LOSSES;
 use crate::store::Store;
-use crate::write::write_set::WriteSet;
 
 fn row_of(scope: ScopeId) -> RowKey {
     let name = RowId::named(&[b"reannounced", &scope.0.to_be_bytes()]);

@@ -27,6 +27,7 @@ use siding_disk::{Error, Result};
 use tempfile::TempDir;
 
 use self::documents::Translator;
+use crate::input::batch::{Batch, Publication};
 use crate::keys::{self, Sink};
 use crate::options::Options;
 use crate::read::ranges::{decode_head, head_key};
@@ -36,7 +37,6 @@ use crate::rocks::tuning::{caches, engine_options};
 use crate::rocks::watermark::Level;
 use crate::store::Store;
 use crate::upgrade::{Format, Locals, Owner};
-use crate::write::batch::{Batch, Publication};
 
 /// A database as 0.1.0 kept it.
 pub struct DatabaseOfFormat2 {

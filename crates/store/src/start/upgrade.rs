@@ -20,6 +20,7 @@ use siding_crdt::VersionVector;
 use siding_disk::{Error, Result};
 use siding_platform::files::{sync_directory, sync_file};
 
+use crate::input::batch::Batch;
 use crate::keys::{self, Sink};
 use crate::options::Options;
 use crate::read::ranges::{decode_head, head_key};
@@ -37,7 +38,6 @@ use crate::start::format_2::{DatabaseOfFormat2, refuse_held_batches};
 use crate::start::progress::Progress;
 use crate::store::Store;
 use crate::upgrade::{Format, Locals, Owner, node_id};
-use crate::write::batch::Batch;
 
 pub(crate) const WORK: &str = "upgrade";
 const FINISHED: &str = "rows.upgraded";

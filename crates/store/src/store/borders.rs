@@ -6,16 +6,16 @@ use std::sync::Arc;
 use siding_crdt::{Dependency, Head, NodeId, ScopeId, ScopeSet, VersionVector};
 use siding_disk::Result;
 
-use crate::borders::Lane;
-use crate::borders::arrivals::Arrivals;
-use crate::borders::border::Doubt;
-use crate::borders::clerk::{Change, Findings};
+use crate::input::batch::Publication;
 use crate::keys;
+use crate::moves::borders::Lane;
+use crate::moves::borders::arrivals::Arrivals;
+use crate::moves::borders::border::Doubt;
+use crate::moves::borders::clerk::{Change, Findings};
 use crate::read::snapshot::row_key;
+use crate::shared::Shared;
 use crate::size::Size;
 use crate::store::Store;
-use crate::write::batch::Publication;
-use crate::write::shared::Shared;
 
 /// A local key, which says that every row here that has moved has had its arrival recorded.
 const ARE_ARRIVALS_RECORDED: &[u8] = b"store/arrivals recorded";

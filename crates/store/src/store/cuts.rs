@@ -5,12 +5,12 @@ use std::ops::Bound;
 use siding_crdt::ScopeSet;
 use siding_disk::Result;
 
+use crate::cuts::cutter::{Cutter, DAY_MICROS};
 use crate::cuts::{HEAD, KEPT, VALUE};
 use crate::keys::{self, Direction, Sink};
 use crate::read::snapshot::Cursor;
 use crate::rocks::engine::Writes;
 use crate::store::Store;
-use crate::write::cutter::{Cutter, DAY_MICROS};
 
 /// A crew can be out of reach for a week, and may miss its day of return.
 const LIFE_MICROS: u64 = 14 * DAY_MICROS;

@@ -6,15 +6,15 @@ use siding_crdt::{Document, Dot, RowKey, ScopeId, ScopeSet, Version, WriterId};
 use siding_disk::{Error, Result};
 
 use crate::gc::forget::{TO_HIDE, dropped_head_key, own_write_key};
+use crate::input::changes::Changes;
+use crate::input::terms::Terms;
 use crate::keys::{self, Sink};
 use crate::read::snapshot::Snapshot;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::size::Size;
 use crate::store::Store;
 use crate::upgrade::Locals;
-use crate::write::changes::Changes;
 use crate::write::merge::Publisher;
-use crate::write::terms::Terms;
 
 impl Store {
     /// Has queries see these scopes as given up, in one step. Their items, heads and large values stay, to be handed over.

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use parking_lot::MutexGuard;
 use siding_disk::{Result, disk_size};
 
-use crate::borders::MovedHeads;
 use crate::history::copy::HistoryLoader;
 use crate::history::index::{Segment, segment_size};
 use crate::history::page::{Page, read_entries};
@@ -15,12 +14,13 @@ use crate::history::{
     AGED_TO, Contents, Coverage, REGIONAL, SCOPES, Step, blob_key, limit, log_key, mass_delete_key,
     page_key, step_key, voids_prefix,
 };
+use crate::input::write_set::WriteSet;
 use crate::keys::{Direction, Sink};
+use crate::moves::borders::MovedHeads;
 use crate::read::snapshot::Snapshot;
 use crate::rocks::engine::Writes;
+use crate::shared::CommitLock;
 use crate::store::Store;
-use crate::write::shared::CommitLock;
-use crate::write::write_set::WriteSet;
 
 const DAY_MICROS: u64 = 24 * 3_600_000_000;
 /// How much faster than it runs a node with no peers ages its history, to make up for having been switched off.

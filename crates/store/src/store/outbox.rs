@@ -1,4 +1,4 @@
-//! What is stored for the transactions that go ahead of others (`write/outbox.rs`): footprints, heads and parcels.
+//! What is stored for the transactions that go ahead of others (`urgent/outbox.rs`): footprints, heads and parcels.
 
 use std::sync::atomic::Ordering;
 
@@ -6,11 +6,11 @@ use siding_crdt::VersionVector;
 use siding_crdt::bytes::Reader;
 use siding_disk::{Error, Result};
 
+use crate::input::batch::Publication;
 use crate::keys;
 use crate::read::snapshot::Snapshot;
 use crate::store::Store;
-use crate::write::batch::Publication;
-use crate::write::footprint::{OUTBOX_BYTES, TRIM_EVERY_BYTES};
+use crate::urgent::footprint::{OUTBOX_BYTES, TRIM_EVERY_BYTES};
 
 /// One write of what [`Store::store_parcels`] keeps.
 #[derive(Default)]

@@ -7,6 +7,7 @@
 use siding_crdt::{RowKey, TableId};
 use siding_disk::Result;
 
+use crate::input::terms::Terms;
 use crate::keys::{self, Sink, prefix_end};
 use crate::packs::format::{count_rows, is_packable};
 use crate::packs::{MARKER, Window};
@@ -17,7 +18,6 @@ use crate::write::merge::Publisher;
 use crate::write::packer::Wear;
 use crate::write::rewrite::Totals;
 use crate::write::staged::Spool;
-use crate::write::terms::Terms;
 
 /// A table is due after one loose write for this many of its rows.
 const ROWS_FOR_EACH_WRITE: u64 = 32;

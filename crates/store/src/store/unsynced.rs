@@ -1,15 +1,15 @@
-//! Noting how far peers have this node's commits, and asking what they lack (`write/unsynced.rs`).
+//! Noting how far peers have this node's commits, and asking what they lack (`delivery/unsynced.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use siding_crdt::{Dependency, NodeId, ScopeId, ScopeSet, Seq};
 use siding_disk::Result;
 
+use crate::delivery::unsynced::{Lane, Stretch, Trail, TrailName, Unsynced, key, record};
 use crate::keys::Sink;
 use crate::read::snapshot::Snapshot;
 use crate::rocks::engine::Writes;
 use crate::store::Store;
-use crate::write::unsynced::{Lane, Stretch, Trail, TrailName, Unsynced, key, record};
 
 /// Leave to move one peer's marks on, which lasts until that peer is next found to have lost something. A connection to
 /// a depot can outlive the depot's restore by some seconds, and must not undo what the new one has shown.

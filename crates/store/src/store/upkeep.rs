@@ -9,11 +9,11 @@ use std::collections::BTreeSet;
 use siding_crdt::{Dot, ScopeId};
 use siding_disk::{Error, Result};
 
+use crate::gc::live_set::LiveSet;
+use crate::input::batch::Publication;
 use crate::read::snapshot::Snapshot;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::store::Store;
-use crate::write::batch::Publication;
-use crate::write::live_set::LiveSet;
 
 /// Follows one merge.
 pub(crate) struct Upkeep<'a> {

@@ -79,7 +79,7 @@ fn the_short_way_gives_a_plain_row_what_the_long_way_does() {
     proptest!(|(old in prop::option::of(documents()), change in documents())| {
         let change = plain(change, old.is_none());
         let old = old.map(|old| plain(old, true)).unwrap_or_default();
-        let writers = crate::write::authors::NewWriters::new(store.writers()[0]);
+        let writers = crate::moves::authors::NewWriters::new(store.writers()[0]);
         let mut joiner = Joiner::new(&plan, &basis, BTreeSet::new(), writers);
         let scope = joiner.sieve.scope_of_plain_news(key, &old, &change).unwrap();
         prop_assert!(scope == Some(SCOPE) || change.rivals().iter().any(Cell::is_stub));
@@ -98,7 +98,7 @@ fn the_short_way_gives_a_plain_row_what_the_long_way_does() {
                 out.document(key, &old, &new);
                 out.pointers(&Unindexed, key, &old, &new);
                 out.sums(key, &old, &new);
-                crate::write::stub_receipts::record(key, &old, &new, &mut out.sink);
+                crate::gc::stub_receipts::record(key, &old, &new, &mut out.sink);
             });
             prop_assert_eq!(written(&|out| out.row(&Unindexed, key, &old, &new)), long_way);
         }

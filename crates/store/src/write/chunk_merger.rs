@@ -9,21 +9,21 @@ use parking_lot::Mutex;
 use siding_crdt::{Document, RowKey, ScopeId, ScopeSet, Version};
 use siding_disk::Result;
 
-use crate::borders::arrivals::home_of_moved;
 use crate::gc::deaths::keep_dead;
 use crate::gc::forget::without_hidden;
+use crate::gc::leftovers::end_leftovers;
+use crate::gc::live_set::Sieve;
+use crate::input::changes::{Chunk, stamp, value_bytes};
 use crate::keys;
-use crate::read::lookup::DocumentReader;
-use crate::read::snapshot::Snapshot;
-use crate::write::authors::NewWriters;
-use crate::write::changes::{Chunk, stamp, value_bytes};
-use crate::write::forwarding::{
+use crate::moves::authors::NewWriters;
+use crate::moves::borders::arrivals::home_of_moved;
+use crate::moves::forwarding::{
     Sources, forward, has_wandered, is_dragged_away, rescue, sources_of_delete,
 };
+use crate::read::lookup::DocumentReader;
+use crate::read::snapshot::Snapshot;
 use crate::write::gaining::has_gone_to;
 use crate::write::hidden::sift_shown;
-use crate::write::leftovers::end_leftovers;
-use crate::write::live_set::Sieve;
 use crate::write::placer::{Placer, needs_place};
 use crate::write::rewrite::Rewriter;
 use crate::write::round::Follow;

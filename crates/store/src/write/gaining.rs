@@ -6,10 +6,10 @@
 use siding_crdt::{Document, Dot, ScopeSet};
 use siding_disk::Result;
 
+use crate::input::changes::Changes;
+use crate::moves::forwarding::is_dragged_away;
 use crate::read::snapshot::Snapshot;
-use crate::write::changes::Changes;
-use crate::write::forwarding::is_dragged_away;
-use crate::write::shared::Shared;
+use crate::shared::Shared;
 
 /// An empty change for each stored row that lives in a new one of the `gained` scopes, so that the merge forwards it.
 pub(crate) fn rows_gone_to(

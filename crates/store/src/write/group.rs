@@ -17,21 +17,21 @@ use parking_lot::Mutex;
 use siding_crdt::ScopeSet;
 use siding_disk::{Error, Result};
 
+use crate::cuts::cutter::Change;
 use crate::gc::forget::without_hidden;
+use crate::gc::live_set::Sieve;
+use crate::history::recorder::Recorder;
+use crate::history::recording::Recording;
+use crate::input::changes::ChangeList;
+use crate::input::commit_hook::Receipt;
+use crate::input::terms::Terms;
 use crate::rocks::engine::Writes;
+use crate::shared::Shared;
 use crate::size::Size;
-use crate::write::changes::ChangeList;
-use crate::write::commit_hook::Receipt;
-use crate::write::cutter::Change;
-use crate::write::live_set::Sieve;
 use crate::write::placer::Placer;
-use crate::write::recorder::Recorder;
-use crate::write::recording::Recording;
 use crate::write::rehearsal::Rehearsal;
 use crate::write::rewrite::Rewriter;
 use crate::write::round::Round;
-use crate::write::shared::Shared;
-use crate::write::terms::Terms;
 
 /// A group stops growing here, so that a crowd of merges does not keep a commit waiting long.
 const GROUP_ROWS_MAX: usize = 1000;

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use siding_crdt::{Document, Dot, RowKey, ScopeId};
 use siding_disk::Result;
 
-use crate::write::changes::Changes;
-use crate::write::live_set::Sieve;
-use crate::write::run::Run;
-use crate::write::shared::Shared;
+use crate::gc::live_set::Sieve;
+use crate::input::changes::Changes;
+use crate::shared::Shared;
+use crate::sort::run::Run;
 use crate::write::staged::Staged;
 
 /// Sifts a change as if the `hidden` scopes had been given up. The sieve would take their cells for a thief's.

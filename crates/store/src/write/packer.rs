@@ -22,7 +22,7 @@ use crate::packs::format::{Pack, PackBuilder, Slots, is_packable};
 use crate::packs::{MARKER, ROW_KEY_LEN, WINDOW_ROWS, Window};
 use crate::read::snapshot::{Cursor, Snapshot};
 use crate::read::sweep::is_near;
-use crate::write::run::Merge;
+use crate::sort::run::Merge;
 
 /// A window with more changes than this has long rows or made-up ids, and is left loose for now.
 const HELD_BYTES_MAX: usize = 256 << 10;

@@ -20,17 +20,17 @@ use siding_crdt::bytes::Reader;
 use siding_crdt::{Document, RowKey};
 use siding_disk::Result;
 
+use crate::gc::live_set::Sieve;
+use crate::input::changes::ChangeList;
+use crate::input::terms::{Source, Terms};
 use crate::keys::Sink;
 use crate::read::schema::{Derived, Schema};
 use crate::read::snapshot::Snapshot;
+use crate::shared::Shared;
 use crate::size::Size;
-use crate::write::changes::ChangeList;
-use crate::write::live_set::Sieve;
+use crate::sort::run::{put_entry, read_entry};
 use crate::write::placer::Placer;
 use crate::write::round::Round;
-use crate::write::run::{put_entry, read_entry};
-use crate::write::shared::Shared;
-use crate::write::terms::{Source, Terms};
 
 /// About the most that the rows of a merge in a group commit may take in memory, and the most that may be derived from them.
 const BYTES_MAX: usize = 4 << 20;

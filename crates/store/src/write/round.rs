@@ -15,18 +15,18 @@ use siding_disk::{Error, Result};
 
 use crate::gc::deaths::keep_dead;
 use crate::gc::forget::without_hidden;
+use crate::gc::leftovers::end_leftovers;
+use crate::gc::live_set::Sieve;
+use crate::input::changes::value_bytes;
+use crate::item_room::{displace, displace_overfull};
 use crate::keys::{self, Sink};
-use crate::read::snapshot::Snapshot;
-use crate::write::changes::value_bytes;
-use crate::write::forwarding::{
+use crate::moves::forwarding::{
     drag, followed_parent, forward, has_wandered, rescue, sources_of_delete,
 };
+use crate::read::snapshot::Snapshot;
 use crate::write::hidden::sift_shown;
-use crate::write::leftovers::end_leftovers;
-use crate::write::live_set::Sieve;
 use crate::write::placer::{Placer, needs_place};
 use crate::write::rewrite::Rewriter;
-use crate::write::room::{displace, displace_overfull};
 use crate::write::staged::{Prepared, Staged, child_of_any};
 
 /// A wave starts small and doubles while its rows turn out to be.

@@ -217,7 +217,7 @@ fn birthplace(row: &Document) -> Option<ScopeId> {
 }
 
 /// A move back to a first fragment that 0.1.0 had forgotten wrote the root again, beside the move's link. It must have no author,
-/// like [today's](crate::write::forwarding::forgotten_root), or a peer that has yet to get it would take it for collected.
+/// like [today's](crate::moves::forwarding::forgotten_root), or a peer that has yet to get it would take it for collected.
 fn disown_replaced_root(row: &mut Document) {
     let Some(index) = row.cells().iter().position(Cell::is_adopted_root) else {
         return;

@@ -1,0 +1,195 @@
+//! Keeping every stored cell in an item that can be sent on.
+//!
+//! A dot leads to one row, and an item must fit in one frame. Honest nodes see to both. But rows are
+//! not signed, so a stolen tablet can bring cells for any dot that is behind a head:
+//!
+//! ```text
+//! another row is at the dot     that row could no longer be found, and so would never be sent
+//! the same row is at the dot    the item can grow, a cell at a time, until no peer takes it
+//! ```
+//!
+//! Such cells cannot be refused, since an honest mate may be passing them on, and the forgery may
+//! even be what came first. So they are given a new place of this node's own.
+//!
+//! The same can happen past a head, if two batches bring the same positions. They are then either
+//! [merged in one step](separate), or a small one [passes a large one](crate::write::round::Round::catch_up).
+
+use std::collections::BTreeSet;
+
+use foldhash::HashMap;
+use siding_crdt::{Cell, Document, Dot, ROW_BYTES_MAX, RowKey, ScopeId, Seq, Version, WriterId};
+use siding_disk::Result;
+
+use crate::input::batch::Batch;
+use crate::input::changes::Changes;
+use crate::read::snapshot::Snapshot;
+use crate::shared::Shared;
+
+/// Far more than a table has columns.
+pub(crate) const ITEM_CELLS_MAX: usize = 1 << 15;
+
+/// Whether these cells are few and small enough to be sent together.
+pub fn fit_in_one_item<'a>(cells: impl IntoIterator<Item = &'a Cell>) -> bool {
+    let (mut count, mut bytes) = (0, 0);
+    for cell in cells {
+        count += 1;
+        bytes += cell.value.len();
+    }
+    count <= ITEM_CELLS_MAX && bytes <= ROW_BYTES_MAX
+}
+
+/// Takes their place from the cells of `change` that are at `place`, if there is no room for them
+/// there. `stored` is the row `key` as it is now.
+pub(crate) fn make_room(
+    snapshot: &Snapshot,
+    (key, stored): (RowKey, &Document),
+    change: &mut Document,
+    (scope, place): (ScopeId, Dot),
+) -> Result<()> {
+    let has_room = if stored.cells_at(scope, place).next().is_some() {
+        let mut item = Document::from_cells(Vec::from_iter(stored.cells_at(scope, place).cloned()));
+        item.join(Document::from_cells(Vec::from_iter(
+            change.cells_at(scope, place).cloned(),
+        )));
+        fit_in_one_item(item.all_cells())
+    } else {
+        !is_taken(snapshot, key, scope, place)? && fit_in_one_item(change.cells_at(scope, place))
+    };
+    if has_room {
+        return Ok(());
+    }
+    let is_there = |cell: &Cell| (cell.scope, cell.place) == (scope, place);
+    change.retain(|cell| !is_there(cell) || stored.is_news_in(scope, cell));
+    displace(key, change, (scope, place));
+    Ok(())
+}
+
+/// Takes their place from the cells of the row `key` that are at `place`.
+pub(crate) fn displace(key: RowKey, document: &mut Document, place: (ScopeId, Dot)) {
+    tracing::warn!(
+        ?key,
+        hint = "a tablet's software may have been altered; see docs/security.md",
+        "a peer has sent cells for a place that has no room for them"
+    );
+    for cell in document
+        .all_cells_mut()
+        .filter(|cell| (cell.scope, cell.place) == place)
+    {
+        cell.place = Dot::PENDING;
+        // So that it replaces itself on the nodes that have it at the old place. The others'
+        // versions are signed, or have a meaning of their own.
+        if cell.seal.is_none() && !cell.column.is_link() && cell.version != Version::STAND_IN {
+            cell.version = cell.version.converted();
+        }
+    }
+}
+
+/// Displaces the items of `document` that several batches have overfilled together.
+pub(crate) fn displace_overfull(key: RowKey, document: &mut Document) {
+    if fit_in_one_item(document.all_cells()) {
+        return;
+    }
+    for (scope, place) in document.places() {
+        if place != Dot::PENDING && !fit_in_one_item(document.cells_at(scope, place)) {
+            displace(key, document, (scope, place));
+        }
+    }
+}
+
+/// The first and the last position of some items, in each lane that has any.
+#[derive(Default)]
+pub(crate) struct Extent(HashMap<(ScopeId, WriterId), (Seq, Seq)>);
+
+impl Extent {
+    pub(crate) fn add(&mut self, scope: ScopeId, place: Dot) {
+        self.widen((scope, place.writer), (place.position, place.position));
+    }
+
+    pub(crate) fn contains(&self, (scope, place): (ScopeId, Dot)) -> bool {
+        let range = self.0.get(&(scope, place.writer));
+        range.is_some_and(|(first, last)| (first..=last).contains(&&place.position))
+    }
+
+    fn widen(&mut self, lane: (ScopeId, WriterId), (first, last): (Seq, Seq)) {
+        let range = self.0.entry(lane).or_insert((first, last));
+        *range = (range.0.min(first), range.1.max(last));
+    }
+
+    /// The parts of this that are in `other` too.
+    fn shared_with<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = ((ScopeId, WriterId), (Seq, Seq))> + 'a {
+        self.0.iter().filter_map(|(lane, ours)| {
+            let theirs = other.0.get(lane)?;
+            let (first, last) = (ours.0.max(theirs.0), ours.1.min(theirs.1));
+            (first <= last).then_some((*lane, (first, last)))
+        })
+    }
+}
+
+/// Leaves each place of `batches` to one row, and returns the extent of them all. Only batches that
+/// overlap are read.
+pub(crate) fn separate(shared: &Shared, batches: &mut [Batch]) -> Result<Extent> {
+    let (mut whole, mut overlap) = (Extent::default(), Extent::default());
+    for batch in batches.iter() {
+        for (lane, range) in batch.extent.shared_with(&whole) {
+            overlap.widen(lane, range);
+        }
+        for (lane, range) in &batch.extent.0 {
+            whole.widen(*lane, *range);
+        }
+    }
+    let mut rivals = Vec::from_iter(batches.iter_mut());
+    rivals.retain(|batch| batch.extent.shared_with(&overlap).next().is_some());
+    // The places of the last need not be kept in memory.
+    rivals.sort_by_key(|batch| batch.len());
+    let count = rivals.len();
+
+    let mut owners = HashMap::<(ScopeId, Dot), RowKey>::default();
+    for (index, batch) in rivals.into_iter().enumerate() {
+        let mut lost = BTreeSet::new();
+        batch.changes.visit(|key, change| {
+            for place in change.places() {
+                match owners.get(&place) {
+                    Some(owner) if *owner != key => _ = lost.insert(place),
+                    None if index + 1 < count && overlap.contains(place) => {
+                        owners.insert(place, key);
+                    }
+                    _ => {}
+                }
+            }
+            Ok(())
+        })?;
+        if lost.is_empty() {
+            continue;
+        }
+        let mut displaced = Changes::new(shared);
+        batch.changes.visit(|key, change| {
+            let mut change = change.clone();
+            for place in change.places().into_iter().filter(|it| lost.contains(it)) {
+                displace(key, &mut change, place);
+            }
+            displaced.add(key, change)
+        })?;
+        batch.changes = displaced;
+    }
+    Ok(whole)
+}
+
+/// Whether a row other than `key` has cells at this place.
+fn is_taken(snapshot: &Snapshot, key: RowKey, scope: ScopeId, place: Dot) -> Result<bool> {
+    let Some((_, other)) = snapshot
+        .item_keys(scope, place..=place)
+        .next()
+        .transpose()?
+    else {
+        return Ok(false);
+    };
+    Ok(other != key
+        && snapshot
+            .document(other)?
+            .cells_at(scope, place)
+            .next()
+            .is_some())
+}
