@@ -6,7 +6,7 @@
 //!
 //! A row that never moved has cells in one scope. One that moved has a *fragment* in each scope where it has lived.
 //! Each fragment merges by itself, so two nodes agree on a scope whatever else they hold. Queries see the greatest cell
-//! of each column over all fragments; `store/src/write/forwarding.rs` carries those cells to the fragment where the row lives now.
+//! of each column over all fragments; `store/src/moves/forwarding.rs` carries those cells to the fragment where the row lives now.
 //! A fragment that nothing proves (`provenance.rs`) is stored and synced, and otherwise ignored.
 //!
 //! A delete *erases* each cell that it saw: the value goes and the version stays. A cell of a deleted row that is not

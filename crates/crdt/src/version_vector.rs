@@ -87,12 +87,12 @@ pub struct Head {
     pub tail: Seq,
     pub moves: Moves,
     /// After this position, the writer's rows tell all that its transactions have to do with other writers'
-    /// (`write/lane_ties.rs` in the store).
+    /// (`urgent/lane_ties.rs` in the store).
     pub traceable_from: Option<Seq>,
     /// It covers the writer's own transactions up to this time in microseconds, but for `undecided`.
     pub latest: u64,
     /// The times of the transactions that were still at the gate when a later one was committed, or
-    /// that were refused after a peer had been sent a copy (see `write/undecided.rs`). The head covers
+    /// that were refused after a peer had been sent a copy (see `input/undecided.rs`). The head covers
     /// all other earlier ones that were ever committed.
     pub undecided: Vec<u64>,
     /// It is each node's own, so it is neither signed nor compared.

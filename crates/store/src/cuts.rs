@@ -40,11 +40,9 @@ use siding_crdt::bytes::Reader;
 use siding_crdt::{Dependency, Head, ScopeId, Seq, WriterId};
 use siding_disk::{Error, Result};
 
-use crate::keys;
+use crate::keys::{self, Lane};
 use crate::read::snapshot::{Cursor, Snapshot};
 use crate::size::Size;
-
-type Lane = (ScopeId, WriterId);
 
 pub(crate) const CUT: u8 = b'c';
 pub(crate) const HEAD: u8 = b'h';

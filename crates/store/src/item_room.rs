@@ -12,18 +12,12 @@
 //! even be what came first. So they are given a new place of this node's own.
 //!
 //! The same can happen past a head, if two batches bring the same positions. They are then either
-//! [merged in one step](separate), or a small one [passes a large one](crate::write::round::Round::catch_up).
+//! merged in one step (`input/overlap.rs`), or a small one passes a large one (`write/round.rs`).
 
-use std::collections::BTreeSet;
-
-use foldhash::HashMap;
-use siding_crdt::{Cell, Document, Dot, ROW_BYTES_MAX, RowKey, ScopeId, Seq, Version, WriterId};
+use siding_crdt::{Cell, Document, Dot, ROW_BYTES_MAX, RowKey, ScopeId, Version};
 use siding_disk::Result;
 
-use crate::input::batch::Batch;
-use crate::input::changes::Changes;
 use crate::read::snapshot::Snapshot;
-use crate::shared::Shared;
 
 /// Far more than a table has columns.
 pub(crate) const ITEM_CELLS_MAX: usize = 1 << 15;
@@ -94,87 +88,6 @@ pub(crate) fn displace_overfull(key: RowKey, document: &mut Document) {
             displace(key, document, (scope, place));
         }
     }
-}
-
-/// The first and the last position of some items, in each lane that has any.
-#[derive(Default)]
-pub(crate) struct Extent(HashMap<(ScopeId, WriterId), (Seq, Seq)>);
-
-impl Extent {
-    pub(crate) fn add(&mut self, scope: ScopeId, place: Dot) {
-        self.widen((scope, place.writer), (place.position, place.position));
-    }
-
-    pub(crate) fn contains(&self, (scope, place): (ScopeId, Dot)) -> bool {
-        let range = self.0.get(&(scope, place.writer));
-        range.is_some_and(|(first, last)| (first..=last).contains(&&place.position))
-    }
-
-    fn widen(&mut self, lane: (ScopeId, WriterId), (first, last): (Seq, Seq)) {
-        let range = self.0.entry(lane).or_insert((first, last));
-        *range = (range.0.min(first), range.1.max(last));
-    }
-
-    /// The parts of this that are in `other` too.
-    fn shared_with<'a>(
-        &'a self,
-        other: &'a Self,
-    ) -> impl Iterator<Item = ((ScopeId, WriterId), (Seq, Seq))> + 'a {
-        self.0.iter().filter_map(|(lane, ours)| {
-            let theirs = other.0.get(lane)?;
-            let (first, last) = (ours.0.max(theirs.0), ours.1.min(theirs.1));
-            (first <= last).then_some((*lane, (first, last)))
-        })
-    }
-}
-
-/// Leaves each place of `batches` to one row, and returns the extent of them all. Only batches that
-/// overlap are read.
-pub(crate) fn separate(shared: &Shared, batches: &mut [Batch]) -> Result<Extent> {
-    let (mut whole, mut overlap) = (Extent::default(), Extent::default());
-    for batch in batches.iter() {
-        for (lane, range) in batch.extent.shared_with(&whole) {
-            overlap.widen(lane, range);
-        }
-        for (lane, range) in &batch.extent.0 {
-            whole.widen(*lane, *range);
-        }
-    }
-    let mut rivals = Vec::from_iter(batches.iter_mut());
-    rivals.retain(|batch| batch.extent.shared_with(&overlap).next().is_some());
-    // The places of the last need not be kept in memory.
-    rivals.sort_by_key(|batch| batch.len());
-    let count = rivals.len();
-
-    let mut owners = HashMap::<(ScopeId, Dot), RowKey>::default();
-    for (index, batch) in rivals.into_iter().enumerate() {
-        let mut lost = BTreeSet::new();
-        batch.changes.visit(|key, change| {
-            for place in change.places() {
-                match owners.get(&place) {
-                    Some(owner) if *owner != key => _ = lost.insert(place),
-                    None if index + 1 < count && overlap.contains(place) => {
-                        owners.insert(place, key);
-                    }
-                    _ => {}
-                }
-            }
-            Ok(())
-        })?;
-        if lost.is_empty() {
-            continue;
-        }
-        let mut displaced = Changes::new(shared);
-        batch.changes.visit(|key, change| {
-            let mut change = change.clone();
-            for place in change.places().into_iter().filter(|it| lost.contains(it)) {
-                displace(key, &mut change, place);
-            }
-            displaced.add(key, change)
-        })?;
-        batch.changes = displaced;
-    }
-    Ok(whole)
 }
 
 /// Whether a row other than `key` has cells at this place.

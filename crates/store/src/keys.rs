@@ -37,6 +37,9 @@ use siding_crdt::bytes::Reader;
 use siding_crdt::fingerprint::{Set, span};
 use siding_crdt::{BlobId, Document, Dot, RowId, RowKey, ScopeId, TableId, WriterId};
 
+/// One writer's work in one scope.
+pub(crate) type Lane = (ScopeId, WriterId);
+
 pub(crate) const BLOB_NAME: u8 = b'a';
 pub(crate) const BLOB: u8 = b'b';
 pub(crate) const CHILD: u8 = b'c';

@@ -2,4 +2,6 @@
 
 pub(crate) mod authors;
 pub(crate) mod borders;
+pub(crate) mod follow;
 pub(crate) mod forwarding;
+pub(crate) mod gaining;

@@ -3,6 +3,7 @@
 pub(crate) mod authors;
 pub(crate) mod blob_index;
 pub(crate) mod cached;
+pub(crate) mod children;
 pub(crate) mod departures;
 pub(crate) mod lookup;
 pub(crate) mod merged_rows;

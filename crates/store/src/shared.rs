@@ -1,31 +1,27 @@
 //! The state that all changes share: the locks, the writers and the newest snapshot.
+//!
+//! It knows of no feature. Those keep their own state, and `write/pipeline.rs` calls them.
 
 pub(crate) mod brake;
+pub(crate) mod passing;
+pub(crate) mod writers;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use siding_crdt::{Dependency, NodeId, NodeKey, Origin, ScopeSet, WriterId};
-use siding_disk::Result;
+use siding_crdt::{NodeKey, ScopeSet};
 
-use crate::cuts::cutter::{Change, Cutter, Outcome};
-use crate::delivery::unsynced::{OwnWrites, Uncounted, UnsyncedCommits};
-use crate::history::recording::Steps;
-use crate::input::editing::UsedNumbers;
-use crate::input::evolution::BusyTables;
-use crate::input::terms::Terms;
-use crate::keys::Sink;
-use crate::moves::borders::{Borders, MovedHeads};
 use crate::options::Options;
 use crate::read::recent::Recent;
 use crate::read::snapshot::{Facts, Snapshot};
 use crate::rocks::deferred_compaction::DeferredCompaction;
 use crate::rocks::engine::Engine;
+use crate::rocks::own_heads::NotedHead;
 use crate::shared::brake::Brake;
-use crate::size::Size;
+use crate::shared::passing::{BusyTables, Written};
+use crate::shared::writers::Writers;
 use crate::sort::run::Scratch;
-use crate::write::merge::Written;
 
 type Listener = Box<dyn Fn(&Snapshot) + Send + Sync>;
 
@@ -33,60 +29,6 @@ type Listener = Box<dyn Fn(&Snapshot) + Send + Sync>;
 pub(crate) struct CommitLock {
     pub(crate) written: Written,
     pub(crate) writable: ScopeSet,
-}
-
-/// A writer for each [`Size`].
-#[derive(Clone, Copy)]
-pub(crate) struct Writers {
-    origins: [Origin; 3],
-    pub(crate) ids: [WriterId; 3],
-    /// The author of new [edits](crate::Edit). It is the first writer until it is [renewed](Self::renew_editor).
-    pub(crate) editor: WriterId,
-}
-
-impl Writers {
-    pub(crate) fn new(node: NodeId, nonces: [u64; 3]) -> Self {
-        let origins = nonces.map(|nonce| Origin { node, nonce });
-        let ids = origins.map(|origin| origin.writer());
-        Self {
-            origins,
-            ids,
-            editor: ids[0],
-        }
-    }
-
-    pub(crate) fn origin(&self, size: Size) -> Origin {
-        self.origins[size as usize]
-    }
-
-    /// Who writes a commit that got its version from `proposer`. That is the proposer even if it has been replaced since, so
-    /// that a head has the times of its own writer alone. But it would count from 1 again in a scope that has come back.
-    pub(crate) fn origin_for(
-        &self,
-        proposer: Origin,
-        size: Size,
-        now: &Snapshot,
-    ) -> Result<Origin> {
-        let current = self.origin(size);
-        if proposer == current {
-            return Ok(current);
-        }
-        let dropped = now.dropped_heads(proposer.writer())?;
-        let has_come_back = dropped.iter().any(|it| now.holdings().contains(it.scope));
-        Ok(if has_come_back { current } else { proposer })
-    }
-
-    /// Replaces all writers with ones that have never written.
-    pub(crate) fn renew(&mut self) {
-        *self = Self::new(self.origins[0].node, self.ids.map(|id| id.0));
-    }
-
-    /// Replaces the editor with one that has never edited. The writers stay.
-    pub(crate) fn renew_editor(&mut self) {
-        // Inverted, or a later `renew` would come to the same id.
-        let (node, nonce) = (self.origins[0].node, !self.editor.0);
-        self.editor = Origin { node, nonce }.writer();
-    }
 }
 
 pub(crate) struct Shared {
@@ -106,18 +48,9 @@ pub(crate) struct Shared {
     pub(crate) large_merges: RwLock<()>,
     pub(crate) brake: Brake,
     pub(crate) note_numbers: AtomicU64,
-    pub(crate) used_numbers: UsedNumbers,
-    pub(crate) steps: Steps,
-    /// Since the footprints were last trimmed.
-    pub(crate) outbox_bytes_added: AtomicU64,
-    pub(crate) tally: Mutex<UnsyncedCommits>,
-    /// Taken after the commit lock, and before `tally`.
-    pub(crate) cutter: Mutex<Cutter>,
     pub(crate) deferred_compaction: DeferredCompaction,
     pub(crate) current: RwLock<Snapshot>,
     pub(crate) recent: Mutex<Recent>,
-    /// Taken after the commit lock, and before `recent`.
-    pub(crate) borders: Mutex<Borders>,
     pub(crate) listeners: RwLock<Vec<Listener>>,
 }
 
@@ -132,48 +65,14 @@ impl Shared {
         (turns, self.commit_lock.lock())
     }
 
-    /// Writes what stays on this node of the `changes` that are to follow the snapshot `now`, each with its reach. The
-    /// caller passes the result to [`UnsyncedCommits::count`] once it has tried to write `sink`.
-    pub(crate) fn write_local(
-        &self,
-        changes: &[(&Terms, Vec<Dependency>)],
-        now: &Snapshot,
-        sink: &mut impl Sink,
-    ) -> Uncounted {
-        let mut commits = Vec::new();
-        for (terms, reach) in changes {
-            terms.local.write(sink);
-            if terms.is_owed() && !terms.scopes.is_empty() {
-                commits.push(OwnWrites::Commit(&terms.scopes, reach));
-            }
-            commits.push(OwnWrites::Returned(&terms.returned));
-        }
-        let time = (self.options.clock)();
-        self.tally.lock().prepare(commits, now, time, sink)
-    }
-
-    /// Writes what `change`, which has the commits `uncounted`, adds to the cuts.
-    pub(crate) fn write_cuts(
-        &self,
-        change: Change<'_>,
-        uncounted: &Uncounted,
-        sink: &mut impl Sink,
-    ) -> Result<Outcome> {
-        let commits = || self.tally.lock().commits_with(uncounted);
-        let cutter = self.cutter.lock();
-        cutter.prepare(change, (self.key.id(), &self.options), commits, sink)
-    }
-
-    /// Shows what was just written. `heads` are those that it moved.
-    pub(crate) fn install(&self, _: &CommitLock, mut facts: Facts, heads: MovedHeads) {
-        self.borders
-            .lock()
-            .install(&heads, self.snapshot().facts(), &mut facts);
-        if heads.has_backfilled {
-            facts.last_backfill = facts.sequence;
-        }
-        let heads = heads.noted;
-        self.engine.own_heads.lock().note_heads(&heads);
+    /// Makes what was just written the newest snapshot. `heads` are those that it moved.
+    pub(crate) fn show(&self, _: &CommitLock, facts: Facts, heads: &[NotedHead]) {
+        assert_eq!(
+            facts.sequence,
+            self.snapshot().sequence() + 1,
+            "a change is made on the newest snapshot, and shows in one step"
+        );
+        self.engine.own_heads.lock().note_heads(heads);
         // First, so that whoever has the snapshot also finds its heads among the recent ones.
         let mut recent = self.recent.lock();
         for head in heads {
@@ -184,11 +83,11 @@ impl Shared {
         let _released_outside_the_lock = std::mem::replace(&mut *self.current.write(), snapshot);
     }
 
+    /// Tells the listeners that there is a new snapshot. No lock may be held.
     pub(crate) fn announce(&self) {
         let snapshot = self.snapshot();
-        self.listeners
-            .read_recursive()
-            .iter()
-            .for_each(|listener| listener(&snapshot));
+        for listener in self.listeners.read_recursive().iter() {
+            listener(&snapshot);
+        }
     }
 }

@@ -1,5 +1,8 @@
 //! The three sizes of change.
 
+/// A change of more scopes than this is wide (`write/placer.rs`).
+pub(crate) const NARROW_SCOPES_MAX: usize = 128;
+
 /// Decides how a change is written, and what it may have to wait for. One change of each size is written at a time,
 /// and a smaller one passes a larger one that is being prepared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -16,11 +16,7 @@ use siding_crdt::bytes::Reader;
 use siding_crdt::{Fingerprint, FleetId, NodeKey, ScopeSet, TableId};
 use siding_disk::{Error, Result};
 
-use crate::cuts::cutter::Cutter;
-use crate::delivery::unsynced::UnsyncedCommits;
 use crate::gc::forget::without_hidden;
-use crate::history::recording::Steps;
-use crate::input::evolution::BusyTables;
 use crate::input::row_ids::RowIds;
 use crate::input::undecided::Undecided;
 use crate::keys::{self, Direction, Sink};
@@ -31,19 +27,21 @@ use crate::read::recent::Recent;
 use crate::read::schema::Schema;
 use crate::read::snapshot::{Facts, Snapshot};
 use crate::repair::salvage;
-use crate::rocks::data_directory::{CONDEMNED, DAMAGED, FORMAT, Folder, KEY_FILE, LIMPING};
+use crate::rocks::data_directory::{CONDEMNED, FORMAT, Folder, KEY_FILE, LIMPING};
 use crate::rocks::deferred_compaction::DeferredCompaction;
 use crate::rocks::engine::{Engine, Writes};
 use crate::rocks::own_heads::{NotedHead, OwnHeads};
 use crate::shared::brake::Brake;
-use crate::shared::{CommitLock, Shared, Writers};
+use crate::shared::passing::{BusyTables, Written};
+use crate::shared::writers::Writers;
+use crate::shared::{CommitLock, Shared};
 use crate::sort::run::Scratch;
 use crate::start::upgrade::upgrade_folder;
 use crate::store::Store;
 use crate::store::peer_clocks::PeerClocks;
 use crate::store::upkeep::survey_after_crash;
-use crate::urgent::footprint;
-use crate::write::merge::Written;
+use crate::urgent::footprint::Untrimmed;
+use crate::write::pipeline::Pipeline;
 
 pub(crate) struct Loaded {
     pub(crate) key: NodeKey,
@@ -263,13 +261,7 @@ impl Store {
         let writers = Writers::new(key.id(), random.random());
         let snapshot = Snapshot::new(&engine, facts);
         let shared = Arc::new(Shared {
-            tally: Mutex::new(UnsyncedCommits::load(
-                &snapshot,
-                engine.folder.has(DAMAGED),
-            )?),
-            cutter: Mutex::new(Cutter::load(&snapshot, &options)?),
             deferred_compaction: DeferredCompaction::default(),
-            steps: Steps::load(&snapshot)?,
             current: RwLock::new(snapshot),
             scratch: Scratch::new(engine.scratch(), options.run_bytes()),
             engine,
@@ -286,22 +278,22 @@ impl Store {
             large_merges: RwLock::default(),
             brake: Brake::default(),
             note_numbers: AtomicU64::new(next_note),
-            used_numbers: Default::default(),
-            outbox_bytes_added: AtomicU64::new(footprint::TRIM_EVERY_BYTES),
             recent: Mutex::new(recent),
-            borders: Mutex::new(borders),
             listeners: RwLock::default(),
         });
         let (queue, clock, gate, salvage_turn) = Default::default();
         let store = Self {
+            pipeline: Pipeline::load(&shared, borders)?,
             shared,
             queue,
             clock,
             peer_clocks: PeerClocks::default(),
             undecided: Undecided::default(),
             row_ids: Arc::new(Mutex::new(RowIds::new(epoch, random.random()))),
+            used_numbers: Arc::default(),
+            untrimmed_footprints: Untrimmed::default(),
             gate,
-            sequel: OnceLock::new(),
+            after_merge: OnceLock::new(),
             running_merges: Default::default(),
             own_merges: AtomicU64::new(0),
             survey_turn: Mutex::default(),

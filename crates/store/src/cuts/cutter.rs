@@ -14,8 +14,7 @@ use crate::cuts::keeper::{Keeper, Kept};
 use crate::cuts::{
     CUT, Commits, Generation, HEAD, OPENING, Opening, StoredCut, decode, encode, split_key,
 };
-use crate::delivery::unsynced::Lane;
-use crate::keys::{self, Sink};
+use crate::keys::{self, Lane, Sink};
 use crate::options::Options;
 use crate::read::snapshot::Snapshot;
 use crate::size::Size;

@@ -5,7 +5,8 @@ use std::iter::Peekable;
 use siding_crdt::{Document, Dot, Item, RowKey, Seq};
 use siding_disk::Result;
 
-use crate::cuts::{Cuts, KEPT, Lane, damaged, split_kept_key};
+use crate::cuts::{Cuts, KEPT, damaged, split_kept_key};
+use crate::keys::Lane;
 
 impl Cuts {
     /// The items at the positions `after + 1..=through`, as the cut `sequence` has them. It must cover those, and they must be

@@ -6,8 +6,7 @@ use foldhash::HashMap;
 use siding_crdt::{Cell, Document, Dot, Head, RowKey, ScopeId, Seq};
 
 use crate::cuts::{Generation, KEPT, VALUE};
-use crate::delivery::unsynced::Lane;
-use crate::keys::Sink;
+use crate::keys::{Lane, Sink};
 use crate::size::Size;
 
 /// An item with up to this many bytes of values counts as one ordinary row.

@@ -27,7 +27,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use siding_crdt::{Dependency, NodeId, ScopeId, ScopeSet, WriterId};
+use siding_crdt::{Dependency, NodeId, ScopeId, ScopeSet};
 use siding_disk::{Error, Result};
 
 use crate::cuts::Commits;
@@ -49,8 +49,6 @@ const TRAIL_SCOPES_MAX: usize = 16;
 /// A cut records the ends of so many trails, those that grew last.
 const CUT_TRAILS_MAX: usize = 16;
 const ANY_SCOPES: Vec<ScopeId> = Vec::new();
-
-pub(crate) type Lane = (ScopeId, WriterId);
 
 /// How far a commit has come. Only other nodes count, even if this one is a depot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -18,7 +18,6 @@ use self::sums::{StepKind, SumChanges};
 use crate::history::index::POSTING_BYTES;
 use crate::history::page::{HistoryEntry, HistoryValue, Operation, Page};
 use crate::history::recording::Recording;
-use crate::input::terms::Terms;
 use crate::keys::Sink;
 use crate::read::schema::{Schema, Sum};
 
@@ -34,8 +33,8 @@ struct Columns {
     sums: Vec<Box<dyn Sum>>,
 }
 
-/// The changes of a group commit in their order, each with the last places that it has taken.
-type Group<'a> = &'a [(&'a Terms, Vec<Dependency>)];
+/// The changes of a group commit in their order. Each has its version if it is a client's, and the last places that it has taken.
+type Group<'a> = &'a [(Option<Version>, &'a [Dependency])];
 
 /// A row on its way from `old` to `new`.
 #[derive(Clone, Copy)]
@@ -612,10 +611,10 @@ impl<'r> Row<'r> {
             (it.scope, it.writer) == (cell.scope, cell.place.writer)
                 && it.position >= cell.place.position
         };
-        let (terms, _) = (self.group.iter()).find(|(_, reach)| reach.iter().any(covers))?;
+        let (client, _) = (self.group.iter()).find(|(_, reach)| reach.iter().any(covers))?;
         let has_its_place = |it: &Cell| (it.scope, it.place) == (cell.scope, cell.place);
         let is_new = !self.old.all_cells().any(has_its_place);
-        terms.clients_version().filter(|_| is_new)
+        client.filter(|_| is_new)
     }
 }
 

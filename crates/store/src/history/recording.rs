@@ -19,7 +19,6 @@ use crate::history::page::Page;
 use crate::history::{
     Contents, Coverage, MassDelete, REGIONAL, Step, blob_key, limit, page_key, void_key,
 };
-use crate::input::terms::Terms;
 use crate::keys::Sink;
 use crate::read::schema::Schema;
 use crate::read::snapshot::Snapshot;
@@ -37,6 +36,7 @@ const SHARE_OF_NEEDED_ROOM: u64 = 64;
 
 /// What all steps of one run share.
 pub(crate) struct Steps {
+    shared: Arc<Shared>,
     /// It gives both numbers and positions.
     pub numbers: AtomicU64,
     /// How much this run has added since the disk last had room to spare.
@@ -46,9 +46,11 @@ pub(crate) struct Steps {
 }
 
 impl Steps {
-    pub fn load(snapshot: &Snapshot) -> Result<Self> {
+    pub fn load(shared: &Arc<Shared>) -> Result<Self> {
+        let snapshot = shared.snapshot();
         let last = snapshot.last_step()?;
         Ok(Self {
+            shared: shared.clone(),
             numbers: last.map_or(0, |it| it.position.saturating_add(1)).into(),
             overdraft: AtomicU64::new(0),
             is_regional_depot: snapshot.read(REGIONAL, |_| ())?.is_some().into(),
@@ -58,22 +60,21 @@ impl Steps {
     fn next_number(&self) -> u64 {
         self.numbers.fetch_add(1, Ordering::Relaxed)
     }
-}
 
-impl Shared {
     /// Whether the node records all that it applies, while it has these `holdings`.
     pub(crate) fn records_everything(&self, holdings: &ScopeSet) -> bool {
-        let is_regional_depot = self.steps.is_regional_depot.load(Ordering::Relaxed);
-        self.options.history_days > 0 && (is_regional_depot || *holdings == ScopeSet::Everything)
+        let is_regional_depot = self.is_regional_depot.load(Ordering::Relaxed);
+        self.shared.options.history_days > 0
+            && (is_regional_depot || *holdings == ScopeSet::Everything)
     }
 
     /// A step that has no entries yet, for the holder of the commit lock.
     pub(crate) fn new_step(&self, number: Option<u64>, coverage: Coverage) -> Step {
         Step {
-            number: number.unwrap_or_else(|| self.steps.next_number()),
-            position: self.steps.next_number(),
-            run: self.writers.read().ids[0],
-            applied_at: (self.options.clock)(),
+            number: number.unwrap_or_else(|| self.next_number()),
+            position: self.next_number(),
+            run: self.shared.writers.read().ids[0],
+            applied_at: (self.shared.options.clock)(),
             coverage,
             contents: Contents::default(),
         }
@@ -82,7 +83,7 @@ impl Shared {
 
 /// A step that is being written, perhaps by several threads.
 pub(crate) struct Recording<'a> {
-    shared: &'a Shared,
+    steps: &'a Steps,
     number: u64,
     /// Otherwise only what clients replace has entries.
     pub(super) is_of_everything: bool,
@@ -123,12 +124,12 @@ struct Allowance {
 
 impl<'a> Recording<'a> {
     /// For a change to the snapshot `before`, unless the node keeps no history.
-    pub fn begin(shared: &'a Shared, before: &Snapshot) -> Option<Arc<Self>> {
-        (shared.options.history_days > 0).then(|| {
+    pub fn begin(steps: &'a Steps, before: &Snapshot) -> Option<Arc<Self>> {
+        (steps.shared.options.history_days > 0).then(|| {
             Arc::new(Self {
-                shared,
-                number: shared.steps.next_number(),
-                is_of_everything: shared.records_everything(before.holdings()),
+                steps,
+                number: steps.next_number(),
+                is_of_everything: steps.records_everything(before.holdings()),
                 schema_before: before.schema().clone(),
                 client: OnceLock::new(),
                 is_first_copy: AtomicBool::new(false),
@@ -147,9 +148,9 @@ impl<'a> Recording<'a> {
         assert!(self.client.set(client).is_ok(), "a change is one commit");
     }
 
-    /// Takes in the terms of one of the change's commits.
-    pub fn take_terms(&self, terms: &Terms) {
-        if terms.needs_history && self.is_of_everything {
+    /// Takes in that one of the change's commits [needs the history](crate::WriteSet::needs_history).
+    pub fn insist(&self) {
+        if self.is_of_everything {
             self.must_keep_clients_values.store(true, Ordering::Relaxed);
         }
     }
@@ -203,7 +204,7 @@ impl<'a> Recording<'a> {
 
     /// What a large value counts for.
     pub(super) fn cost_of(&self, blob: &BlobId) -> u64 {
-        let is_here = self.shared.engine.blobs.has(blob);
+        let is_here = self.steps.shared.engine.blobs.has(blob);
         KEY_OVERHEAD + if is_here { blob.length.into() } else { 0 }
     }
 
@@ -275,7 +276,7 @@ impl<'a> Recording<'a> {
         let written = std::mem::take(&mut *self.written.lock());
         let (mut contents, mut has_gap) = (written.contents, self.is_full.load(Ordering::Relaxed));
         // A feed must hear of every change, if only that it does not know what that was.
-        if self.shared.records_everything(holdings) {
+        if self.steps.records_everything(holdings) {
             has_gap |= self.is_first_copy() || !self.is_of_everything;
             has_gap |= *shown != now.shown_scopes();
             if !Arc::ptr_eq(schema, now.schema()) {
@@ -300,7 +301,7 @@ impl<'a> Recording<'a> {
         contents.lacks_parts =
             *shown != ScopeSet::Everything || self.missed_deletes.load(Ordering::Relaxed);
         if written.allowance.is_some_and(|it| it.is_overdraft) {
-            let overdraft = &self.shared.steps.overdraft;
+            let overdraft = &self.steps.overdraft;
             overdraft.fetch_add(contents.bytes, Ordering::Relaxed);
         }
         let coverage = if has_gap {
@@ -308,14 +309,14 @@ impl<'a> Recording<'a> {
         } else {
             Coverage::Whole
         };
-        let step = self.shared.new_step(Some(self.number), coverage);
+        let step = self.steps.new_step(Some(self.number), coverage);
         Step { contents, ..step }.write(sink);
         Ok(())
     }
 
     /// For a step that begins now.
     fn allowance(&self) -> Allowance {
-        let (engine, overdraft) = (&self.shared.engine, &self.shared.steps.overdraft);
+        let (engine, overdraft) = (&self.steps.shared.engine, &self.steps.overdraft);
         let Ok(sizes) = size_unless_nearly_full(engine.folder.path()) else {
             let (free, size) = disk_size(engine.folder.path()).unzip();
             let room = free.unwrap_or(0) / SHARE_OF_NEEDED_ROOM;
@@ -346,6 +347,6 @@ impl<'a> Recording<'a> {
 
     /// With the whole limit, one step would push out all others, and then be pushed out by the next.
     fn step_limit(&self, disk_bytes: Option<u64>) -> u64 {
-        limit(&self.shared.options, disk_bytes) / 2
+        limit(&self.steps.shared.options, disk_bytes) / 2
     }
 }

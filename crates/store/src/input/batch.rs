@@ -12,9 +12,9 @@ use siding_disk::{Error, Result};
 
 use crate::gc::live_set::LiveSet;
 use crate::input::changes::Changes;
+use crate::input::overlap::Extent;
 use crate::input::row_ids::RowIds;
-use crate::input::write_set::LocalWrites;
-use crate::item_room::Extent;
+use crate::input::terms::LocalWrites;
 use crate::keys;
 use crate::rocks::deferred_compaction::Burst;
 
@@ -158,6 +158,15 @@ impl Publication {
             heads,
             ..Self::default()
         }
+    }
+
+    /// The large values that its batches refer to.
+    pub(crate) fn take_references(&mut self) -> References {
+        let mut references = References::default();
+        for batch in &mut self.batches {
+            references.append(&mut batch.references);
+        }
+        references
     }
 
     pub fn put_local(&mut self, key: &[u8], value: &[u8]) {

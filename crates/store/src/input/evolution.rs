@@ -7,7 +7,6 @@
 //! That last step alone keeps indexes right, whatever the merge has written: it may have moved children of any table.
 //! Keeping commits off the merge's tables only saves it from doing its work twice.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use siding_crdt::TableId;
@@ -16,25 +15,6 @@ use siding_disk::Result;
 use crate::input::changes::ChangeList;
 use crate::read::schema::Schema;
 use crate::read::snapshot::Snapshot;
-
-/// The tables that a schema commit must not make stale while the current large change lasts.
-pub(crate) enum BusyTables {
-    /// Those that a merge is known to write. There are none between large changes.
-    Only(BTreeSet<TableId>),
-    /// The large change is not a merge, and no schema commit at all may pass it.
-    All,
-}
-
-impl BusyTables {
-    pub(crate) const NONE: Self = Self::Only(BTreeSet::new());
-
-    pub(crate) fn are_apart_from(&self, stale: &[TableId]) -> bool {
-        match self {
-            Self::Only(busy) => !stale.iter().any(|table| busy.contains(table)),
-            Self::All => false,
-        }
-    }
-}
 
 pub(crate) struct Evolved {
     /// The snapshot's own if nothing has changed.

@@ -7,12 +7,12 @@ use siding_crdt::{Dependency, Origin, ScopeId, ScopeSet, Version, VersionVector}
 use siding_disk::{Error, Result};
 
 use crate::input::undecided::Ticket;
-use crate::input::write_set::LocalWrites;
+use crate::keys::Sink;
 use crate::read::snapshot::Snapshot;
-use crate::shared::{CommitLock, Writers};
+use crate::shared::CommitLock;
+use crate::shared::writers::Writers;
 use crate::size::Size;
 use crate::urgent::footprint::FinishedFootprint;
-use crate::write::placer::Placer;
 
 /// All that there is to a change besides its rows.
 #[derive(Default)]
@@ -85,11 +85,18 @@ impl Terms {
     }
 
     /// The writer that gives out this change's positions.
+    ///
+    /// A commit keeps the one that gave it its version even if that has been replaced since, so that a head has the times of
+    /// its own writer alone. But that one would count from 1 again in a scope that has come back.
     pub(crate) fn origin(&self, writers: &Writers, size: Size, now: &Snapshot) -> Result<Origin> {
-        match self.source {
-            Source::Local { proposer, .. } => writers.origin_for(proposer, size, now),
-            Source::Peer { .. } => Ok(writers.origin(size)),
-        }
+        let current = writers.origin(size);
+        let proposer = match self.source {
+            Source::Local { proposer, .. } if proposer != current => proposer,
+            _ => return Ok(current),
+        };
+        let dropped = now.dropped_heads(proposer.writer())?;
+        let has_come_back = dropped.iter().any(|it| now.holdings().contains(it.scope));
+        Ok(if has_come_back { current } else { proposer })
     }
 
     /// Whether this is a user's work that only this node is sure to have.
@@ -135,34 +142,27 @@ impl Terms {
             .find(|scope| !is_allowed(**scope))
             .map_or(Ok(()), |scope| Err(Error::OutOfScope(*scope)))
     }
+}
 
-    pub(crate) fn begin(&self, placer: &mut Placer) {
-        match &self.source {
-            Source::Local {
-                version,
-                ticket,
-                footprint,
-                left_scopes,
-                inherited,
-                ..
-            } => {
-                placer.date(*version);
-                placer.pass_over(ticket.commit());
-                placer.leave_footprint(footprint.clone());
-                for scope in self
-                    .scopes
-                    .iter()
-                    .filter(|it| Some(**it) != self.scope_aside)
-                {
-                    placer.touch(*scope);
-                }
-                placer.note_left_scopes(left_scopes);
-                placer.inherit(inherited);
-                if self.is_clients() {
-                    placer.note_client();
-                }
+/// Writes that are not replicated: local keys, and the clearing of notes.
+#[derive(Default)]
+pub(crate) struct LocalWrites(Vec<(Vec<u8>, Option<Vec<u8>>)>);
+
+impl LocalWrites {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn set(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
+        self.0.push((key, value));
+    }
+
+    pub(crate) fn write(&self, sink: &mut impl Sink) {
+        for (key, value) in &self.0 {
+            match value {
+                Some(value) => sink.put(key, value),
+                None => sink.delete(key),
             }
-            Source::Peer { heads } => placer.merge(heads, self.must_bring_no_doubt),
         }
     }
 }

@@ -19,42 +19,19 @@ use siding_disk::{Error, Result};
 use crate::gc::ahead::NeededMarks;
 use crate::input::changes::{Changes, join_rows, stamp, value_bytes};
 use crate::input::commit_hook::Attempt;
-use crate::input::editing::{Assignment, Editor, IsSame};
+use crate::input::editing::{Assignment, Editor, IsSame, UsedNumbers};
 use crate::input::evolution::evolve;
-use crate::keys::{self, Sink};
+use crate::input::terms::LocalWrites;
+use crate::keys;
 use crate::moves::forwarding::tag_of_delete_in;
+use crate::read::children::stored_children;
 use crate::read::snapshot::Snapshot;
 use crate::shared::Shared;
-use crate::size::Size;
+use crate::size::{NARROW_SCOPES_MAX, Size};
 use crate::urgent::footprint::Footprint;
-use crate::write::placer::NARROW_SCOPES_MAX;
-use crate::write::round::stored_children;
 
 /// A commit with more than this in its values is large, however few rows it has.
 const MEDIUM_BYTES_MAX: usize = 64 << 20;
-
-/// Writes that are not replicated: local keys, and the clearing of notes.
-#[derive(Default)]
-pub(crate) struct LocalWrites(Vec<(Vec<u8>, Option<Vec<u8>>)>);
-
-impl LocalWrites {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub(crate) fn set(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
-        self.0.push((key, value));
-    }
-
-    pub(crate) fn write(&self, sink: &mut impl Sink) {
-        for (key, value) in &self.0 {
-            match value {
-                Some(value) => sink.put(key, value),
-                None => sink.delete(key),
-            }
-        }
-    }
-}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Delete {
@@ -70,6 +47,7 @@ enum Delete {
 /// Takes at most one write for each row. However many there are, it uses bounded memory.
 pub struct WriteSet {
     shared: Arc<Shared>,
+    used_numbers: Arc<UsedNumbers>,
     pub(crate) changes: Changes,
     pub(crate) local: LocalWrites,
     pub(crate) blobs: NewBlobs,
@@ -116,7 +94,11 @@ pub struct WriteSet {
 }
 
 impl WriteSet {
-    pub(crate) fn new(shared: Arc<Shared>, checked_at: u64) -> Self {
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        used_numbers: Arc<UsedNumbers>,
+        checked_at: u64,
+    ) -> Self {
         let (local, unsigned, scopes, replaces, waited) = Default::default();
         let drafted_at = shared.snapshot();
         let is_thinned = drafted_at.facts().last_collection > checked_at;
@@ -130,6 +112,7 @@ impl WriteSet {
             cells: 0,
             began: Clock::round((shared.options.clock)()),
             shared,
+            used_numbers,
             changes,
             local,
             blobs: NewBlobs::default(),
@@ -364,12 +347,7 @@ impl WriteSet {
             }
             // Whoever writes a row has seen its insert, so that is never lost.
             if !seen.is_empty() {
-                editor.assign(
-                    &mut cell,
-                    assignment,
-                    self.shared.used_numbers.of(key),
-                    is_same,
-                );
+                editor.assign(&mut cell, assignment, self.used_numbers.of(key), is_same);
             }
             self.has_tallies |= assignment == Assignment::Tally;
             if assignment == Assignment::Together {
@@ -783,6 +761,11 @@ impl WriteSet {
             cell.place = Dot::LOCAL;
         }
         self.changes.add(key, change)
+    }
+
+    /// Whether it has nothing to write, not even a local key.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.scopes.is_empty() && self.changes.count == 0 && self.local.is_empty()
     }
 
     /// Which way the commit is to be written.

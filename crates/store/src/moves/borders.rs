@@ -43,13 +43,12 @@ use std::sync::Arc;
 use siding_crdt::{Crossing, Dependency, Head, ScopeId, ScopeSet, Seq, WriterId};
 
 use crate::gc::forget::without_hidden;
+use crate::keys::Lane;
 use crate::moves::borders::arrivals::Arrivals;
 use crate::moves::borders::border::{Border, entries};
 use crate::moves::borders::namers::Namers;
 use crate::read::snapshot::{Facts, Snapshot, TableInDoubt};
 use crate::rocks::own_heads::NotedHead;
-
-pub(crate) type Lane = (ScopeId, WriterId);
 
 /// What the stored heads say of moves, by the scope that rows have left.
 #[derive(Default)]

@@ -103,7 +103,7 @@ impl Store {
 
     /// Writes every derived key that is not as the documents say.
     pub(crate) fn derive_anew(&self, onlooker: Onlooker) -> Result<()> {
-        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        let mut publisher = Publisher::begin(&self.pipeline, Size::Large);
         let (mut spool, mut totals, mut failure) =
             (Spool::new(&self.shared), Totals::default(), Ok(()));
         compare(

@@ -17,19 +17,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use siding_crdt::version_vector::require;
 use siding_crdt::{
     Dependency, Dot, DotSet, Head, Horizon, NodeId, Origin, RowKey, ScopeId, Seq, VersionVector,
-    WriterId,
 };
 use siding_disk::{Error, Result};
 
 use crate::input::write_set::WriteSet;
-use crate::keys;
+use crate::keys::{self, Lane};
 use crate::read::ranges::{decode_head, head_key};
 use crate::read::snapshot::{Snapshot, row_key};
 use crate::repair::damaged_database::DamagedDatabase;
 use crate::repair::salvage::{Coverage, Items};
 use crate::rocks::own_heads::NotedHead;
-
-type Lane = (ScopeId, WriterId);
 
 /// How the local keys of [`Snapshot::given_up_places`] begin.
 const GIVEN_UP: &[u8] = b"store/given up/";

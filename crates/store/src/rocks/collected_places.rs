@@ -31,6 +31,7 @@ use siding_crdt::{Document, Dot, DotSet, ScopeId, ScopeSet, Seq, WriterId};
 use siding_disk::Result;
 use siding_platform::files::sync_directory;
 
+use crate::keys::Lane;
 use crate::rocks::data_directory::Folder;
 use crate::rocks::log_files::read_around_bad_sectors;
 
@@ -38,8 +39,6 @@ const FILES: [&str; 2] = ["COLLECTED", "SPARE-COLLECTED"];
 const UNSURVEYED: &str = "UNSURVEYED";
 /// The records are joined into one when they have added this much, and as much as the last such one took.
 const GROWTH_BYTES_MIN: u64 = 16 << 10;
-
-type Lane = (ScopeId, WriterId);
 
 #[derive(Default)]
 pub(crate) struct CollectedPlaces(pub(crate) BTreeMap<Lane, Entry>);

@@ -22,6 +22,7 @@ use siding_crdt::{ScopeId, ScopeSet, Seq, WriterId};
 use siding_platform::files::FileExt;
 use siding_platform::machine::boot_id;
 
+use crate::keys::Lane;
 use crate::rocks::watermark::{LEVEL_BYTES, Level, last_copy};
 
 pub(crate) const OWN_HEADS: &str = "OWN-HEADS";
@@ -29,8 +30,6 @@ const HEADER_BYTES: usize = LEVEL_BYTES + 28;
 const RECORD_BYTES: usize = 29;
 /// Stands for the boot in a note that was synced when its node stopped.
 const CLOSED: u128 = u128::MAX;
-
-type Lane = (ScopeId, WriterId);
 
 #[derive(Default)]
 pub(crate) struct OwnHeads {

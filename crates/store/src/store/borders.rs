@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use siding_crdt::{Dependency, Head, NodeId, ScopeId, ScopeSet, VersionVector};
 use siding_disk::Result;
 
 use crate::input::batch::Publication;
-use crate::keys;
-use crate::moves::borders::Lane;
+use crate::keys::{self, Lane};
+use crate::moves::borders::Borders;
 use crate::moves::borders::arrivals::Arrivals;
 use crate::moves::borders::border::Doubt;
 use crate::moves::borders::clerk::{Change, Findings};
@@ -33,14 +34,14 @@ impl Store {
                 groups.insert(scopes);
             }
         }
-        let is_first = self.shared.borders.lock().groups.is_none();
+        let is_first = self.pipeline.borders.lock().groups.is_none();
         let unrecorded = match is_first {
             true => self.unrecorded_arrivals()?,
             false => Arrivals::default(),
         };
         // No change may be between writing its records and ending an earlier review.
         let lock = self.shared.commit_lock.lock();
-        let mut borders = self.shared.borders.lock();
+        let mut borders = self.pipeline.borders.lock();
         if borders.groups.as_ref() == Some(&groups) {
             return Ok(());
         }
@@ -53,7 +54,7 @@ impl Store {
         drop(borders);
         let now = self.snapshot();
         let trial = Change {
-            borders: &self.shared.borders,
+            borders: &self.pipeline.borders,
             recent: &self.shared.recent,
             now: &now,
             origin: self.shared.writers.read().origin(Size::Small),
@@ -61,7 +62,7 @@ impl Store {
             shown: &now.shown_scopes(),
         };
         if !has_unrecorded && trial.records(Findings::default())?.heads.is_empty() {
-            self.shared.borders.lock().end_review();
+            self.pipeline.borders.lock().end_review();
             return Ok(());
         }
         drop(lock);
@@ -97,6 +98,7 @@ impl Store {
     pub fn borders(&self) -> BorderView {
         BorderView {
             shared: self.shared.clone(),
+            borders: self.pipeline.borders.clone(),
         }
     }
 }
@@ -105,6 +107,7 @@ impl Store {
 #[derive(Clone)]
 pub struct BorderView {
     shared: Arc<Shared>,
+    borders: Arc<Mutex<Borders>>,
 }
 
 impl BorderView {
@@ -114,13 +117,13 @@ impl BorderView {
 
     /// Whether [`Store::set_scope_groups`] could have anything to do.
     pub fn needs_scope_groups(&self) -> bool {
-        let borders = self.shared.borders.lock();
+        let borders = self.borders.lock();
         borders.has_moves || borders.groups.is_none()
     }
 
     /// Each scope that rows have lived in, with each that they have since come into, as far as this node has heard.
     pub fn crossed(&self) -> Vec<[ScopeId; 2]> {
-        let borders = self.shared.borders.lock();
+        let borders = self.borders.lock();
         let all = borders.by_origin.values();
         all.flat_map(|border| border.crossed()).collect()
     }
@@ -128,7 +131,7 @@ impl BorderView {
     /// The doubts that this node has.
     pub fn doubts(&self) -> Vec<Doubt> {
         let shown = self.shared.snapshot().shown_scopes();
-        let borders = self.shared.borders.lock();
+        let borders = self.borders.lock();
         let all = borders.by_origin.values();
         all.flat_map(|border| border.doubts(&shown, None)).collect()
     }
@@ -136,7 +139,7 @@ impl BorderView {
     /// The doubts that this node does not have now, and would have if it merged `heads` and then showed the scopes `shown`.
     pub fn new_doubts(&self, heads: &[(Lane, &Head)], shown: &ScopeSet) -> Vec<Doubt> {
         let (shown_now, node) = (self.shared.snapshot().shown_scopes(), Some(self.node()));
-        let borders = self.shared.borders.lock();
+        let borders = self.borders.lock();
         let mut doubts = Vec::new();
         for (origin, preview) in borders.preview(heads, *shown != shown_now) {
             let mut found = preview.border.doubts(shown, node);
@@ -163,7 +166,7 @@ impl BorderView {
 
     /// What `node` has written in scopes that it then gave up, if rows have left those. It waits for a clearance of these.
     pub fn writes_handed_over_by(&self, node: NodeId) -> Vec<Dependency> {
-        let borders = self.shared.borders.lock();
+        let borders = self.borders.lock();
         let all = borders.by_origin.values();
         all.flat_map(|border| border.handed_over_by(node)).collect()
     }

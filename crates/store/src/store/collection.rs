@@ -110,6 +110,10 @@ impl Store {
     fn collect_rows(&self, scope: ScopeId, cutoff: &Cutoff, rows: &[RowKey]) -> Result<u64> {
         let shared = &self.shared;
         let (_turns, lock) = shared.lock_all();
+        assert!(
+            lock.written.is_alone(Size::Small),
+            "its files would bring the rows back"
+        );
         let now = shared.snapshot();
         let mut placer = Placer::new(shared.writers.read().origin(Size::Small), now.clone());
         // The schema notes the stubs that go with their rows.
@@ -157,7 +161,7 @@ impl Store {
         let mut facts = now.facts().clone();
         facts.sequence += 1;
         facts.last_collection = facts.sequence;
-        shared.install(&lock, facts, heads);
+        self.pipeline.install(&lock, facts, heads);
         Ok(count)
     }
 }

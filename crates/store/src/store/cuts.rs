@@ -20,7 +20,7 @@ const KEYS_AT_ONCE: usize = 1024;
 impl Store {
     /// Has cuts made from now on, for good. Until a node has a peer, they would serve nobody.
     pub fn keep_cuts(&self) -> Result<()> {
-        if self.shared.cutter.lock().generation.is_some() {
+        if self.pipeline.cutter.lock().generation.is_some() {
             return Ok(());
         }
         self.begin_generation_if(|cutter| cutter.generation.is_none())
@@ -28,20 +28,20 @@ impl Store {
 
     /// Whether a cut has been made after the snapshot numbered `sequence`.
     pub fn has_cut_since(&self, sequence: u64) -> bool {
-        let cutter = self.shared.cutter.lock();
+        let cutter = self.pipeline.cutter.lock();
         cutter.cuts.back().is_some_and(|it| it.sequence > sequence)
     }
 
     /// The first cut that has all of the snapshot numbered `sequence`, if one has been made.
     pub fn first_cut_from(&self, sequence: u64) -> Option<u64> {
-        let cuts = &self.shared.cutter.lock().cuts;
+        let cuts = &self.pipeline.cutter.lock().cuts;
         let first = cuts.get(cuts.partition_point(|it| it.sequence < sequence));
         first.map(|it| it.sequence)
     }
 
     /// About how much is stored for cuts, before compression.
     pub fn cut_bytes(&self) -> u64 {
-        self.shared.cutter.lock().bytes
+        self.pipeline.cutter.lock().bytes
     }
 
     /// Removes all that is due, the oldest first. A call with nothing to do reads nothing.
@@ -61,7 +61,7 @@ impl Store {
             let last_change = cutter.opened_at().map(|it| it.saturating_add(DAY_MICROS));
             !cutter.open.is_empty() && last_change.is_some_and(|it| it < expiry)
         };
-        if is_idle(&self.shared.cutter.lock()) {
+        if is_idle(&self.pipeline.cutter.lock()) {
             self.begin_generation_if(is_idle)?;
         }
         self.remove_forgotten_cuts()
@@ -70,19 +70,19 @@ impl Store {
     fn begin_generation_if(&self, is_due: impl Fn(&Cutter) -> bool) -> Result<()> {
         let (shared, mut writes) = (&self.shared, Writes::default());
         let _lock = shared.commit_lock.lock();
-        let cutter = shared.cutter.lock();
+        let cutter = self.pipeline.cutter.lock();
         if !is_due(&cutter) {
             return Ok(());
         }
         let outcome = cutter.prepare_generation((self.options().clock)(), &mut writes);
         drop(cutter);
         shared.engine.write(writes)?;
-        shared.cutter.lock().apply(outcome);
+        self.pipeline.cutter.lock().apply(outcome);
         Ok(())
     }
 
     fn expire_cuts(&self, expiry: u64) -> Result<()> {
-        let cutter = &self.shared.cutter;
+        let cutter = &self.pipeline.cutter;
         cutter.lock().look_at_room(&self.snapshot(), self.options());
         if cutter.lock().due(expiry).is_empty() {
             return Ok(());
@@ -112,7 +112,7 @@ impl Store {
     /// A cut's own record goes last, so that the work is taken up after a crash.
     fn remove_kept_cells(&self) -> Result<()> {
         let is_in_burst = self.shared.engine.is_compaction_deferred();
-        let Some((generation, expired)) = self.shared.cutter.lock().take_removable(is_in_burst)
+        let Some((generation, expired)) = self.pipeline.cutter.lock().take_removable(is_in_burst)
         else {
             return Ok(());
         };
@@ -130,12 +130,12 @@ impl Store {
 
     /// Removes the keys of earlier generations.
     pub(crate) fn remove_forgotten_cuts(&self) -> Result<()> {
-        if !self.shared.cutter.lock().has_garbage {
+        if !self.pipeline.cutter.lock().has_garbage {
             return Ok(());
         }
         // A change that is being prepared may have more of them.
         let locks = self.shared.lock_all();
-        let (now, mut cutter) = (self.snapshot(), self.shared.cutter.lock());
+        let (now, mut cutter) = (self.snapshot(), self.pipeline.cutter.lock());
         cutter.has_garbage = false;
         let Some(generation) = cutter.generation else {
             return Ok(());
@@ -145,7 +145,7 @@ impl Store {
         let mut removal = Removal::new(self);
         let garbage = now.scan(vec![keys::CUTS], end, Direction::Forward, 0);
         let removed = removal.add_all(garbage).and_then(|()| removal.write());
-        removed.inspect_err(|_| self.shared.cutter.lock().has_garbage = true)
+        removed.inspect_err(|_| self.pipeline.cutter.lock().has_garbage = true)
     }
 }
 

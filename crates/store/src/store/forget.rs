@@ -23,7 +23,7 @@ impl Store {
     /// scopes, so nothing is forwarded to or from them, and one is shown again only by a merge that [catches it up](crate::Publication::shown_again).
     /// A node that holds everything hides nothing.
     pub fn hide_scopes(&self, scopes: &BTreeSet<ScopeId>) -> Result<()> {
-        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        let mut publisher = Publisher::begin(&self.pipeline, Size::Large);
         let basis = publisher.staged.basis.clone();
         let ScopeSet::Only(shown) = basis.shown_scopes() else {
             return Ok(());
@@ -70,7 +70,7 @@ impl Store {
     /// now, nothing is dropped and the error is [`Error::ScopeChanged`].
     pub fn drop_scopes(&self, keep: &ScopeSet, delivered: &Snapshot) -> Result<()> {
         self.close_trails(keep)?;
-        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        let mut publisher = Publisher::begin(&self.pipeline, Size::Large);
         let basis = publisher.staged.basis.clone();
         let mut changes = Changes::new(&self.shared);
         for scope in basis
@@ -132,7 +132,7 @@ impl Store {
         let mut changes = Changes::new(&self.shared);
         rows.iter()
             .try_for_each(|key| changes.add(*key, Document::default()))?;
-        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        let mut publisher = Publisher::begin(&self.pipeline, Size::Large);
         publisher.staged.plan.lost = rows;
         publisher.merge(&changes.into_runs()?, Version::PENDING)?;
         publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)

@@ -269,12 +269,14 @@ impl<'a> Edits<'a> {
 impl Store {
     /// For a new store.
     pub fn history_loader(&self) -> HistoryLoader<'_> {
-        HistoryLoader::new(&self.shared.engine, Some(&self.shared.steps.numbers))
+        HistoryLoader::new(&self.shared.engine, Some(&self.pipeline.history.numbers))
     }
 
     /// Whether the history has all that the node applies, as a depot's does, and so can feed others.
     pub fn records_everything(&self) -> bool {
-        self.shared.records_everything(self.snapshot().holdings())
+        self.pipeline
+            .history
+            .records_everything(self.snapshot().holdings())
     }
 
     /// To be called at a start, before any row is written. A feed needs a step to begin from, and must not go on from an
@@ -292,7 +294,7 @@ impl Store {
 
     /// Says whether the node is a depot with scopes. That is kept over a restart.
     pub fn set_regional_depot(&self, is_one: bool) -> Result<()> {
-        let known = &self.shared.steps.is_regional_depot;
+        let known = &self.pipeline.history.is_regional_depot;
         if known.load(Ordering::Relaxed) == is_one {
             return Ok(());
         }
@@ -313,12 +315,15 @@ impl Store {
         write_more: impl FnOnce(&mut Writes),
     ) -> Result<MutexGuard<'_, CommitLock>> {
         let (lock, mut writes) = (self.shared.commit_lock.lock(), Writes::default());
-        self.shared.new_step(None, Coverage::Gap).write(&mut writes);
+        self.pipeline
+            .history
+            .new_step(None, Coverage::Gap)
+            .write(&mut writes);
         write_more(&mut writes);
         self.shared.engine.write(writes)?;
         let mut facts = self.snapshot().facts().clone();
         facts.sequence += 1;
-        self.shared.install(&lock, facts, MovedHeads::default());
+        self.pipeline.install(&lock, facts, MovedHeads::default());
         Ok(lock)
     }
 }

@@ -1,7 +1,5 @@
 //! What is stored for the transactions that go ahead of others (`urgent/outbox.rs`): footprints, heads and parcels.
 
-use std::sync::atomic::Ordering;
-
 use siding_crdt::VersionVector;
 use siding_crdt::bytes::Reader;
 use siding_disk::{Error, Result};
@@ -10,7 +8,7 @@ use crate::input::batch::Publication;
 use crate::keys;
 use crate::read::snapshot::Snapshot;
 use crate::store::Store;
-use crate::urgent::footprint::{OUTBOX_BYTES, TRIM_EVERY_BYTES};
+use crate::urgent::footprint::OUTBOX_BYTES;
 
 /// One write of what [`Store::store_parcels`] keeps.
 #[derive(Default)]
@@ -75,11 +73,9 @@ impl Store {
     pub fn trim_outbox(&self) -> Result<()> {
         const KEYS_AT_ONCE: usize = 4096;
 
-        let added = &self.shared.outbox_bytes_added;
-        if added.load(Ordering::Relaxed) < TRIM_EVERY_BYTES {
+        if !self.untrimmed_footprints.take_due() {
             return Ok(());
         }
-        added.store(0, Ordering::Relaxed);
         let snapshot = self.snapshot();
         let sizes = || {
             let cursor = snapshot.scan_prefix(&[keys::OUTBOX], 0);

@@ -129,7 +129,7 @@ impl Store {
 
     /// Publishes the ascending `rows` as they are.
     fn write_again(&self, rows: &[RowKey]) -> Result<()> {
-        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        let mut publisher = Publisher::begin(&self.pipeline, Size::Large);
         let mut spool = Spool::new(&self.shared);
         for of_one_window in rows.chunk_by(|one, next| window_of(*one) == window_of(*next)) {
             stage_unchanged(&publisher.staged.basis, of_one_window, &mut spool)?;

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use siding_crdt::{Dependency, NodeId, ScopeId, ScopeSet, Seq};
 use siding_disk::Result;
 
-use crate::delivery::unsynced::{Lane, Stretch, Trail, TrailName, Unsynced, key, record};
-use crate::keys::Sink;
+use crate::delivery::unsynced::{Stretch, Trail, TrailName, Unsynced, key, record};
+use crate::keys::{Lane, Sink};
 use crate::read::snapshot::Snapshot;
 use crate::rocks::engine::Writes;
 use crate::store::Store;
@@ -24,12 +24,15 @@ pub struct Comparison {
 impl Store {
     /// The number of the latest commit of a client's, or 0.
     pub fn last_commit(&self) -> u64 {
-        self.shared.tally.lock().last_number
+        self.pipeline.delivery.lock().last_number
     }
 
     /// Takes in that this folder is a copy, so that no later commit has a number that its original may have used.
     pub fn skip_commit_numbers(&self) -> Result<()> {
-        let (_lock, mut tally) = (self.shared.commit_lock.lock(), self.shared.tally.lock());
+        let (_lock, mut tally) = (
+            self.shared.commit_lock.lock(),
+            self.pipeline.delivery.lock(),
+        );
         let (mut skipped, mut writes) = (tally.skipped.clone(), Writes::default());
         skipped.skip(tally.last_number, (self.options().clock)());
         skipped.save(&mut writes);
@@ -40,13 +43,16 @@ impl Store {
 
     /// Changes whenever this folder is found to have gone back, by a restore or by damage. It is 0 until then.
     pub fn incarnation(&self) -> u64 {
-        self.shared.tally.lock().skipped.number_after(0) - 1
+        self.pipeline.delivery.lock().skipped.number_after(0) - 1
     }
 
     /// Takes in that a salvage has lost writes. Nothing says whose, so they may be those of any commit that no peer had.
     /// What the peers had is told by the `copy`, if there is one.
     pub(crate) fn doubt_unsynced_numbers(&self, copy: Option<&Snapshot>) -> Result<()> {
-        let (_lock, mut tally) = (self.shared.commit_lock.lock(), self.shared.tally.lock());
+        let (_lock, mut tally) = (
+            self.shared.commit_lock.lock(),
+            self.pipeline.delivery.lock(),
+        );
         let end = tally.last_number + 1;
         // The record of a lost commit may be lost too, so the doubt begins just after a commit that is known to be safe.
         let (mut first_unsynced, mut safe_end) = (end, 1_u64);
@@ -81,13 +87,13 @@ impl Store {
 
     /// Whether the number is that of a commit which this folder's original made after the copy, or which damage may have taken.
     pub fn has_skipped_commit(&self, number: u64) -> bool {
-        self.shared.tally.lock().skipped.contains(number)
+        self.pipeline.delivery.lock().skipped.contains(number)
     }
 
     /// Changes whenever a merge brings writes of this node's back. A peer may have had them all along, so
     /// its heads will not move to show that.
     pub fn returns_of_own_writes(&self) -> u64 {
-        self.shared.tally.lock().returns
+        self.pipeline.delivery.lock().returns
     }
 
     /// Whether some commit in a scope that this node holds, and that is not in `keep`, was last seen on no
@@ -95,7 +101,7 @@ impl Store {
     pub fn has_unsynced_outside(&self, keep: &ScopeSet, counts: &dyn Fn(NodeId) -> bool) -> bool {
         // For each trail, the peers that have all of it outside `keep`. `counts` must not run under the lock.
         let mut holders = Vec::new();
-        for (name, trail) in &self.shared.tally.lock().trails {
+        for (name, trail) in &self.pipeline.delivery.lock().trails {
             let is_outside = |it: &&Stretch| it.reach.iter().any(|need| !keep.contains(need.scope));
             if !matches!(name, TrailName::Closed(_))
                 && let Some(last) = trail.stretches.iter().rfind(is_outside)
@@ -112,7 +118,7 @@ impl Store {
     /// The peers that have been seen to have some of this node's commits.
     pub fn marked_peers(&self) -> BTreeSet<NodeId> {
         let mut peers = BTreeSet::new();
-        for trail in self.shared.tally.lock().trails.values() {
+        for trail in self.pipeline.delivery.lock().trails.values() {
             peers.extend(trail.marks.keys().copied());
             peers.extend(trail.parts.keys().map(|(peer, _)| *peer));
         }
@@ -130,7 +136,7 @@ impl Store {
         let peers = self.marked_peers();
         let peers = BTreeMap::from_iter(peers.into_iter().filter_map(|it| Some((it, keeps(it)?))));
 
-        let tally = self.shared.tally.lock();
+        let tally = self.pipeline.delivery.lock();
         let (mut commits, mut returned) = (None::<Unsynced>, None);
         for (name, trail) in &tally.trails {
             let mark = trail.furthest(name, &peers);
@@ -159,7 +165,7 @@ impl Store {
     pub fn forget_given_up(&self, has_given_up: &dyn Fn(NodeId, ScopeId) -> bool) {
         // `has_given_up` may read the disk, and commits wait for this lock.
         let mut given_up = BTreeSet::new();
-        for trail in self.shared.tally.lock().trails.values() {
+        for trail in self.pipeline.delivery.lock().trails.values() {
             let written = trail.stretches.iter().flat_map(|it| &it.reach);
             for scope in BTreeSet::from_iter(written.map(|it| it.scope)) {
                 given_up.extend(trail.marks.keys().map(|peer| (*peer, scope)));
@@ -167,7 +173,7 @@ impl Store {
             given_up.extend(trail.parts.keys());
         }
         given_up.retain(|(peer, scope)| has_given_up(*peer, *scope));
-        for trail in self.shared.tally.lock().trails.values_mut() {
+        for trail in self.pipeline.delivery.lock().trails.values_mut() {
             for &(peer, scope) in &given_up {
                 let kept = trail.follow(0, |it| it.reach.iter().all(|write| write.scope != scope));
                 trail.set_mark(peer, kept.min(trail.mark(peer)));
@@ -184,7 +190,7 @@ impl Store {
         behind: &BTreeMap<Lane, Seq>,
     ) -> Comparison {
         let mut has_found_loss = false;
-        let tally = &mut *self.shared.tally.lock();
+        let tally = &mut *self.pipeline.delivery.lock();
         for (name, trail) in &mut tally.trails {
             let mark = trail.mark(peer);
             // A scope that this node has given up is compared with nobody.
@@ -222,7 +228,7 @@ impl Store {
         sequence: u64,
         is_synced: impl Fn(ScopeId) -> bool,
     ) -> bool {
-        let tally = &mut *self.shared.tally.lock();
+        let tally = &mut *self.pipeline.delivery.lock();
         if tally.losses.get(&since.peer) != Some(&since.losses) {
             return false;
         }
@@ -252,7 +258,7 @@ impl Store {
         let Some(cut) = now.stored_cut(generation, sequence)? else {
             return Ok(true);
         };
-        let tally = &mut *self.shared.tally.lock();
+        let tally = &mut *self.pipeline.delivery.lock();
         if tally.losses.get(&since.peer) != Some(&since.losses) {
             return Ok(false);
         }
@@ -272,7 +278,7 @@ impl Store {
     /// tells, since a scope of theirs has been given up.
     pub fn own_lanes(&self, only_given_up: bool) -> BTreeSet<Lane> {
         let mut lanes = BTreeSet::new();
-        for (name, trail) in &self.shared.tally.lock().trails {
+        for (name, trail) in &self.pipeline.delivery.lock().trails {
             if !only_given_up || matches!(name, TrailName::Closed(_)) {
                 let needs = trail.stretches.iter().flat_map(|stretch| &stretch.reach);
                 lanes.extend(needs.map(|need| (need.scope, need.writer)));
@@ -293,7 +299,7 @@ impl Store {
             heads.get(&(need.scope, need.writer)).copied().unwrap_or(0) >= need.position
         };
         let mut has_found_loss = false;
-        for (name, trail) in &mut self.shared.tally.lock().trails {
+        for (name, trail) in &mut self.pipeline.delivery.lock().trails {
             if !only_given_up || matches!(name, TrailName::Closed(_)) {
                 let shown = trail.follow(0, |stretch| stretch.reach.iter().all(is_met));
                 let next = trail.after(shown).first();
@@ -308,7 +314,10 @@ impl Store {
 
     /// Closes the trails that reach outside `keep`, before those scopes are given up, and saves that.
     pub(crate) fn close_trails(&self, keep: &ScopeSet) -> Result<()> {
-        let (_lock, mut tally) = (self.shared.commit_lock.lock(), self.shared.tally.lock());
+        let (_lock, mut tally) = (
+            self.shared.commit_lock.lock(),
+            self.pipeline.delivery.lock(),
+        );
         let is_leaving = |name: &TrailName, trail: &mut Trail| {
             let mut needs = trail.stretches.iter().flat_map(|stretch| &stretch.reach);
             !matches!(name, TrailName::Closed(_)) && needs.any(|need| !keep.contains(need.scope))
@@ -343,7 +352,10 @@ impl Store {
 
     /// Writes down what has been learnt of the peers.
     pub fn save_tally(&self) -> Result<()> {
-        let (_lock, mut tally) = (self.shared.commit_lock.lock(), self.shared.tally.lock());
+        let (_lock, mut tally) = (
+            self.shared.commit_lock.lock(),
+            self.pipeline.delivery.lock(),
+        );
         let (last_number, mut writes) = (tally.last_number, Writes::default());
         let mut saved = Vec::new();
         for (name, trail) in &mut tally.trails {
@@ -358,7 +370,7 @@ impl Store {
         }
         drop(tally);
         let written = self.shared.engine.write(writes);
-        let mut tally = self.shared.tally.lock();
+        let mut tally = self.pipeline.delivery.lock();
         for name in saved {
             let trail = tally.trails.get_mut(&name);
             let trail = trail.expect("trails come and go only under the commit lock");

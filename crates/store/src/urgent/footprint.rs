@@ -11,6 +11,7 @@
 //! The index has its highest bit set if the transaction is urgent. In folders of format 7 the value ends after `read`.
 
 use std::collections::HashSet;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ use crate::keys::{self, Sink};
 /// What the footprints may take before the oldest go.
 pub(crate) const OUTBOX_BYTES: u64 = 16 << 20;
 /// They are looked through once this much has been added.
-pub(crate) const TRIM_EVERY_BYTES: u64 = OUTBOX_BYTES / 4;
+const TRIM_EVERY_BYTES: u64 = OUTBOX_BYTES / 4;
 /// About what a footprint's key and its transaction's own dots take.
 const ENTRY_OVERHEAD: u64 = 40;
 /// About what a footprint may take in memory. A transaction that needs more has none.
@@ -258,4 +259,30 @@ fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T> {
 
 fn damaged() -> Error {
     Error::damaged("a transaction's footprint")
+}
+
+/// How many bytes of footprints have been written since they were last trimmed.
+pub(crate) struct Untrimmed(AtomicU64);
+
+impl Default for Untrimmed {
+    /// The last run may have left any amount.
+    fn default() -> Self {
+        Self(AtomicU64::new(TRIM_EVERY_BYTES))
+    }
+}
+
+impl Untrimmed {
+    pub(crate) fn add(&self, footprint: &FinishedFootprint) {
+        self.0
+            .fetch_add(footprint.stored_bytes(), Ordering::Relaxed);
+    }
+
+    /// Whether it is time to trim. If so, the count begins again.
+    pub(crate) fn take_due(&self) -> bool {
+        let is_due = self.0.load(Ordering::Relaxed) >= TRIM_EVERY_BYTES;
+        if is_due {
+            self.0.store(0, Ordering::Relaxed);
+        }
+        is_due
+    }
 }

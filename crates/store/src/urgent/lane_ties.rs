@@ -19,7 +19,7 @@ use std::ops::RangeInclusive;
 use siding_crdt::{ColumnId, Document, Dot, DotSet, Head, Item, NodeId, ScopeId, Seq, WriterId};
 use siding_disk::Result;
 
-use crate::delivery::unsynced::Lane;
+use crate::keys::Lane;
 use crate::read::snapshot::Snapshot;
 use crate::urgent::outbox::PeerView;
 use crate::urgent::vacancies::Vacancies;

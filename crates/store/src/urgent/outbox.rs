@@ -27,9 +27,8 @@ use siding_crdt::{
 };
 use siding_disk::Result;
 
-use crate::delivery::unsynced::Lane;
 use crate::item_room::fit_in_one_item;
-use crate::keys::Direction;
+use crate::keys::{Direction, Lane};
 use crate::read::snapshot::Snapshot;
 use crate::urgent::footprint::{self, StoredFootprint, Traces};
 use crate::urgent::rekeyed::RekeyedRows;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use siding_crdt::{Cell, ColumnId, Document, Dot, RowKey, ScopeSet, Seq, TableId, WriterId};
 use siding_disk::Result;
 
-use crate::delivery::unsynced::Lane;
+use crate::keys::Lane;
 use crate::read::snapshot::Snapshot;
 
 /// What earlier searches have found. Each search must be of a later snapshot than the one before.

@@ -9,24 +9,19 @@ use parking_lot::Mutex;
 use siding_crdt::{Document, RowKey, ScopeId, ScopeSet, Version};
 use siding_disk::Result;
 
-use crate::gc::deaths::keep_dead;
 use crate::gc::forget::without_hidden;
-use crate::gc::leftovers::end_leftovers;
-use crate::gc::live_set::Sieve;
+use crate::gc::sieve::Sieve;
 use crate::input::changes::{Chunk, stamp, value_bytes};
-use crate::keys;
 use crate::moves::authors::NewWriters;
 use crate::moves::borders::arrivals::home_of_moved;
-use crate::moves::forwarding::{
-    Sources, forward, has_wandered, is_dragged_away, rescue, sources_of_delete,
-};
+use crate::moves::follow::{Follow, parent_has_wandered};
+use crate::moves::forwarding::{Sources, has_wandered, is_dragged_away, sources_of_delete};
+use crate::moves::gaining::has_gone_to;
 use crate::read::lookup::DocumentReader;
 use crate::read::snapshot::Snapshot;
-use crate::write::gaining::has_gone_to;
-use crate::write::hidden::sift_shown;
 use crate::write::placer::{Placer, needs_place};
 use crate::write::rewrite::Rewriter;
-use crate::write::round::Follow;
+use crate::write::settle::Settler;
 use crate::write::staged::{Plan, Spool, Staged};
 
 /// Bounds the memory of a chunk of small changes to large rows.
@@ -218,43 +213,29 @@ impl<'a> Joiner<'a> {
         old: &Document,
         mut change: Document,
     ) -> Result<Option<(Document, Sources)>> {
-        let (plan, basis, shown) = (self.plan, self.basis, &self.shown);
+        let plan = self.plan;
         let mut new = old.clone();
         if self.shows_again {
             // The sieve would take the cells that were hidden for a thief's.
             new.review_fragments(key);
         }
         let may_hide_or_show = self.shows_again || !plan.hidden.is_empty();
-        sift_shown(&mut self.sieve, key, (&mut new, &mut change), &plan.hidden)?;
+        self.sieve
+            .sift(key, (&mut new, &mut change), &plan.hidden)?;
         let withdrawn = new.values_withdrawn_by(&change);
         let mut sources = sources_of_delete(&new, &change);
         let has_changed = new.join(change) | plan.strip(key, &mut new);
         if !has_changed && !may_hide_or_show && !self.comes_into_sight(old) {
             return Ok(None);
         }
-        keep_dead(basis, shown, key, &mut new)?;
-        end_leftovers(basis, (shown, &plan.live_sets), key, &mut new)?;
-        rescue(key, &mut new, withdrawn, shown);
-        sources.extend(forward(
-            basis,
-            key,
-            &mut new,
-            shown,
-            &self.to_redo,
-            &self.writers,
-        )?);
+        let settler = Settler {
+            now: self.basis,
+            shown: &self.shown,
+            live_sets: &plan.live_sets,
+            to_redo: &self.to_redo,
+            writers: &self.writers,
+        };
+        sources.extend(settler.settle(key, &mut new, withdrawn)?);
         Ok(Some((new, sources)))
     }
-}
-
-fn parent_has_wandered(snapshot: &Snapshot, child: &Document) -> Result<bool> {
-    let parent = child
-        .location()
-        .and_then(|location| location.parent)
-        .filter(|_| snapshot.facts().has_wanderers);
-    parent.map_or(Ok(false), |parent| {
-        Ok(snapshot
-            .read(&keys::row(keys::WANDERER, parent), |_| ())?
-            .is_some())
-    })
 }

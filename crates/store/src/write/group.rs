@@ -9,25 +9,31 @@
 //! One request can fail by itself: it may meet a damaged row, or be too large for what is left of the disk. Nothing of the
 //! group has been written then, so its requests are tried again one by one.
 
+use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{self, SyncSender};
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
-use siding_crdt::ScopeSet;
+use siding_crdt::{Origin, RowKey, ScopeSet, TableId, Version};
 use siding_disk::{Error, Result};
 
 use crate::cuts::cutter::Change;
 use crate::gc::forget::without_hidden;
-use crate::gc::live_set::Sieve;
+use crate::gc::sieve::Sieve;
 use crate::history::recorder::Recorder;
 use crate::history::recording::Recording;
 use crate::input::changes::ChangeList;
 use crate::input::commit_hook::Receipt;
 use crate::input::terms::Terms;
+use crate::moves::borders::MovedHeads;
+use crate::read::snapshot::{Facts, Snapshot};
 use crate::rocks::engine::Writes;
-use crate::shared::Shared;
+use crate::shared::{CommitLock, Shared};
 use crate::size::Size;
+use crate::write::derivation::Derivations;
+use crate::write::pipeline::{Pending, Pipeline, Placed};
 use crate::write::placer::Placer;
 use crate::write::rehearsal::Rehearsal;
 use crate::write::rewrite::Rewriter;
@@ -73,7 +79,7 @@ impl Queue {
     /// Returns once a local commit is durable and visible.
     pub(crate) fn commit(
         &self,
-        shared: &Shared,
+        pipeline: &Pipeline,
         changes: ChangeList,
         terms: Terms,
     ) -> Result<Receipt> {
@@ -83,14 +89,14 @@ impl Queue {
             rehearsal: None,
             may_be_put_off: false,
         };
-        let (_, outcome) = self.submit(shared, request);
+        let (_, outcome) = self.submit(pipeline, request);
         Ok(outcome?.expect("only merges are put off"))
     }
 
     /// The same for a peer's changes. If they prove too much for a group, they are given back.
     pub(crate) fn merge(
         &self,
-        shared: &Shared,
+        pipeline: &Pipeline,
         changes: ChangeList,
         terms: Terms,
     ) -> Result<Option<Request>> {
@@ -102,13 +108,14 @@ impl Queue {
         };
         for attempt in 1..=REHEARSALS_MAX {
             let earlier = request.rehearsal.take();
-            request.rehearsal = Rehearsal::run(shared, &request.changes, &request.terms, earlier)?;
+            request.rehearsal =
+                Rehearsal::run(&pipeline.shared, &request.changes, &request.terms, earlier)?;
             if request.rehearsal.is_none() {
                 return Ok(Some(request));
             }
             request.may_be_put_off = attempt < REHEARSALS_MAX;
             let outcome;
-            (request, outcome) = self.submit(shared, request);
+            (request, outcome) = self.submit(pipeline, request);
             if outcome?.is_some() {
                 return Ok(None);
             }
@@ -117,26 +124,26 @@ impl Queue {
     }
 
     /// Waits until a group has dealt with `request`.
-    fn submit(&self, shared: &Shared, request: Request) -> (Request, Outcome) {
+    fn submit(&self, pipeline: &Pipeline, request: Request) -> (Request, Outcome) {
         let (caller, calls) = mpsc::sync_channel(1);
         let mut waiting = self.waiting.lock();
         waiting.requests.push_back((caller, request));
         let is_first = !std::mem::replace(&mut waiting.has_leader, true);
         drop(waiting);
         if is_first {
-            self.lead(shared);
+            self.lead(pipeline);
         }
         loop {
             match calls.recv().expect("a leader answers every request") {
-                Call::Lead => self.lead(shared),
+                Call::Lead => self.lead(pipeline),
                 Call::Done(request, outcome) => return (*request, outcome),
             }
         }
     }
 
-    fn lead(&self, shared: &Shared) {
+    fn lead(&self, pipeline: &Pipeline) {
         let (callers, group) = self.take_group();
-        let outcomes = write_group(shared, &group);
+        let outcomes = write_group(pipeline, &group);
 
         // The next group begins while this one's senders are being woken.
         let mut waiting = self.waiting.lock();
@@ -150,7 +157,7 @@ impl Queue {
             let done = Call::Done(Box::new(request), outcome);
             caller.send(done).expect("it waits for its answer");
         }
-        shared.announce();
+        pipeline.shared.announce();
     }
 
     fn take_group(&self) -> (Vec<SyncSender<Call>>, Vec<Request>) {
@@ -169,10 +176,10 @@ impl Queue {
 }
 
 /// One outcome for each request.
-fn write_group(shared: &Shared, group: &[Request]) -> Vec<Outcome> {
+fn write_group(pipeline: &Pipeline, group: &[Request]) -> Vec<Outcome> {
     let mut may_be_written = false;
     // A bug that panics must not leave every later commit waiting for a leader that is gone.
-    let attempt = AssertUnwindSafe(|| write_together(shared, group, &mut may_be_written));
+    let attempt = AssertUnwindSafe(|| write_together(pipeline, group, &mut may_be_written));
     let error = match catch_unwind(attempt) {
         Ok(Ok(outcomes)) => return outcomes,
         Ok(Err(error)) => error,
@@ -183,140 +190,221 @@ fn write_group(shared: &Shared, group: &[Request]) -> Vec<Outcome> {
     }
     group
         .chunks(1)
-        .flat_map(|alone| write_group(shared, alone))
+        .flat_map(|alone| write_group(pipeline, alone))
         .collect()
 }
 
-/// Writes all of `group` in one step. After an error or a panic, `may_be_written` tells whether that may be on disk.
+/// Writes all of `requests` in one step. After an error or a panic, `may_be_written` tells whether that may be on disk.
 fn write_together(
-    shared: &Shared,
-    group: &[Request],
+    pipeline: &Pipeline,
+    requests: &[Request],
     may_be_written: &mut bool,
 ) -> Result<Vec<Outcome>> {
+    let shared = &*pipeline.shared;
     let mut lock = shared.commit_lock.lock();
     let now = shared.snapshot();
-    let mut facts = now.facts().clone();
-    facts.sequence += 1;
+    let mut group = Group::new(pipeline, &now, common_origin(shared, requests, &now)?);
+    let mut outcomes = Vec::new();
+    for request in requests {
+        let outcome = match request
+            .terms
+            .check(&lock, now.holdings(), now.hidden_scopes())
+        {
+            Ok(()) => Ok(group.admit(request)?),
+            Err(refusal) => Err(refusal),
+        };
+        outcomes.push(outcome);
+    }
+    if group.placed.is_empty() {
+        return Ok(outcomes);
+    }
 
+    let ready = group.finish(&lock)?;
+    for receipt in outcomes.iter_mut().flatten().flatten() {
+        receipt.lacks_history = ready.lacks_history;
+    }
+    *may_be_written = true;
+    let written = shared.engine.write(ready.writes);
+    *may_be_written = !matches!(written, Err(Error::DiskFull));
+    pipeline.conclude(ready.pending, written)?;
+    lock.written.add(Size::Small, &ready.rows);
+    pipeline.install(&lock, ready.facts, ready.heads);
+    Ok(outcomes)
+}
+
+/// The writer that gives out the positions of all `requests`.
+fn common_origin(shared: &Shared, requests: &[Request], now: &Snapshot) -> Result<Origin> {
     let writers = *shared.writers.read();
-    let origin = group[0].terms.origin(&writers, Size::Small, &now)?;
-    for request in &group[1..] {
-        if request.terms.origin(&writers, Size::Small, &now)? != origin {
+    let origin = requests[0].terms.origin(&writers, Size::Small, now)?;
+    for request in &requests[1..] {
+        if request.terms.origin(&writers, Size::Small, now)? != origin {
             // No client sees this, since each is then written alone.
             return Err(Error::Io("a group has several writers".into()));
         }
     }
-    let (mut placer, mut round) = (
-        Placer::new(origin, now.clone()),
-        Round::new(&now, None, &shared.key),
-    );
-    let (mut accepted, mut outcomes, mut wants_notes) = (Vec::new(), Vec::new(), false);
-    // The tables that clients wrote to, and those that anybody else did.
-    let (mut by_clients, mut by_others) = (BTreeSet::new(), None::<BTreeSet<_>>);
-    let (mut rehearsals, mut clients) = (Vec::new(), foldhash::HashMap::default());
-    let shown = without_hidden(now.holdings(), now.hidden_scopes());
-    let basis = now.clone();
-    let mut writes = Writes::knowing_packs(Box::new(move |window, key| {
-        basis.may_have_packed(window, key)
-    }));
-    for request in group {
-        let Request { changes, terms, .. } = request;
-        if let Err(refusal) = terms.check(&lock, now.holdings(), now.hidden_scopes()) {
-            outcomes.push(Err(refusal));
-            continue;
+    Ok(origin)
+}
+
+/// The requests that have been joined into the rows of `now` so far, in memory.
+struct Group<'a> {
+    pipeline: &'a Pipeline,
+    now: &'a Snapshot,
+    shown: Cow<'a, ScopeSet>,
+    /// Of the snapshot that is to follow.
+    facts: Facts,
+    round: Round<'a>,
+    placer: Placer,
+    placed: Vec<Placed<'a>>,
+    rehearsed: Vec<&'a Derivations>,
+    wants_notes: bool,
+    /// The rows that clients write, each with its transaction.
+    clients: HashMap<RowKey, Version>,
+    tables_of_clients: BTreeSet<TableId>,
+    /// `None` while all requests are clients'.
+    tables_of_others: Option<BTreeSet<TableId>>,
+}
+
+/// A group that only has to be written and shown.
+struct Ready {
+    writes: Writes,
+    pending: Pending,
+    rows: Vec<RowKey>,
+    facts: Facts,
+    heads: MovedHeads,
+    lacks_history: bool,
+}
+
+impl<'a> Group<'a> {
+    fn new(pipeline: &'a Pipeline, now: &'a Snapshot, origin: Origin) -> Self {
+        let mut facts = now.facts().clone();
+        facts.sequence += 1;
+        Self {
+            pipeline,
+            now,
+            shown: without_hidden(now.holdings(), now.hidden_scopes()),
+            facts,
+            round: Round::new(now, None, &pipeline.shared.key),
+            placer: Placer::new(origin, now.clone()),
+            placed: Vec::new(),
+            rehearsed: Vec::new(),
+            wants_notes: false,
+            clients: HashMap::default(),
+            tables_of_clients: BTreeSet::new(),
+            tables_of_others: None,
         }
-        if let Some(rehearsal) = &request.rehearsal {
-            rehearsal.share_reads(&now, &mut round);
-            if request.may_be_put_off && rehearsal.is_outdated(&now, &mut round)? {
-                outcomes.push(Ok(None));
-                continue;
-            }
-            if rehearsal.has_schema_of(&now) {
-                rehearsals.push(rehearsal);
-            }
-        }
-        if terms.is_merge() && !changes.is_empty() {
-            facts.last_merge = facts.sequence;
-        }
-        wants_notes |= terms.wants_notes(facts.last_merge);
-        let tables = if terms.is_clients() {
-            &mut by_clients
-        } else {
-            by_others.get_or_insert_default()
-        };
-        tables.extend(changes.iter().map(|(key, _)| key.table));
-        terms.begin(&mut placer);
-        let mut sieve = Sieve::new(&now, terms.mends, terms.drafted_at.as_ref());
-        for (key, change) in changes {
-            round.admit(*key, change.clone(), &mut sieve, &mut placer)?;
-        }
-        if let Some(version) = terms.clients_version() {
-            clients.extend(changes.iter().map(|(key, _)| (*key, version)));
-        }
-        round.follow(&mut placer, usize::MAX)?;
-        let reach = placer.end_transaction(shared, &now, &shown)?;
-        outcomes.push(Ok(Some(Receipt {
-            reach: reach.clone(),
-            sequence: facts.sequence,
-            lacks_history: false,
-        })));
-        accepted.push((terms, reach));
-    }
-    if accepted.is_empty() {
-        return Ok(outcomes);
     }
 
-    let uncounted = shared.write_local(&accepted, &now, &mut writes);
-    let mut rewriter = Rewriter::new(
-        writes,
-        now.fleet(),
-        wants_notes.then_some(&shared.note_numbers),
-    );
-    rewriter.rehearsals = rehearsals;
-    rewriter.keeper = shared.cutter.lock().keeper(&now, Size::Small);
-    let history = Recording::begin(shared, &now);
-    if let Some(history) = &history {
-        for (terms, _) in &accepted {
-            history.take_terms(terms);
+    /// Joins the rows of `request` and places their new cells. Returns `None` if it is put off.
+    fn admit(&mut self, request: &'a Request) -> Result<Option<Receipt>> {
+        let now = self.now;
+        let Request { changes, terms, .. } = request;
+        if let Some(rehearsal) = &request.rehearsal {
+            rehearsal.share_reads(now, &mut self.round);
+            if request.may_be_put_off && rehearsal.is_outdated(now, &mut self.round)? {
+                return Ok(None);
+            }
+            if rehearsal.has_schema_of(now) {
+                self.rehearsed.push(&rehearsal.rows);
+            }
         }
-        rewriter.recorder = Recorder::new(history, ScopeSet::clone(&shown), clients, &accepted);
+        self.note_author(request);
+
+        self.placer.begin(terms);
+        let mut sieve = Sieve::new(now, terms.mends, terms.drafted_at.as_ref());
+        for (key, change) in changes {
+            self.round
+                .admit(*key, change.clone(), &mut sieve, &mut self.placer)?;
+        }
+        self.round.follow(&mut self.placer, usize::MAX)?;
+        let reach = self
+            .placer
+            .end_transaction(self.pipeline, now, &self.shown)?;
+        let receipt = Receipt {
+            reach: reach.clone(),
+            sequence: self.facts.sequence,
+            lacks_history: false,
+        };
+        self.placed.push(Placed { terms, reach });
+        Ok(Some(receipt))
     }
-    let rows = round.write(&mut rewriter);
-    placer.add_records(shared, &now, &shown)?;
-    let heads = placer.write(&now, &[], &mut rewriter)?;
-    let (mut writes, mut totals) = rewriter.finish();
-    if let Some(history) = &history {
-        history.finish(&now, (now.schema(), now.holdings(), &shown), &mut writes)?;
-        for receipt in outcomes.iter_mut().flatten().flatten() {
-            receipt.lacks_history = history.lacks_clients_values();
+
+    /// Takes in whether the rows of `request` are a client's, a peer's or the node's own.
+    fn note_author(&mut self, Request { changes, terms, .. }: &Request) {
+        if terms.is_merge() && !changes.is_empty() {
+            self.facts.last_merge = self.facts.sequence;
+        }
+        self.wants_notes |= terms.wants_notes(self.facts.last_merge);
+        let tables = changes.iter().map(|(key, _)| key.table);
+        if let Some(version) = terms.clients_version() {
+            self.tables_of_clients.extend(tables);
+            self.clients
+                .extend(changes.iter().map(|(key, _)| (*key, version)));
+        } else {
+            self.tables_of_others.get_or_insert_default().extend(tables);
         }
     }
-    let may_repair = accepted.iter().any(|(terms, _)| terms.is_behind_heads);
-    let change = Change {
-        now: &now,
-        kept: std::mem::take(&mut totals.kept),
-        breaks_with_past: may_repair && totals.changes_items(),
-        is_alone: lock.written.is_alone(Size::Small),
-    };
-    let cut = shared.write_cuts(change, &uncounted, &mut writes)?;
-    totals.write(&mut writes);
-    totals.apply(&mut facts);
-    if let Some(by_others) = by_others {
-        facts.note_merged_rows(&totals.altered);
-        facts.note_merged(
-            totals
-                .tables
-                .iter()
-                .filter(|table| by_others.contains(table) || !by_clients.contains(table)),
-        );
+
+    /// Turns the group's rows and heads into changes to keys.
+    fn finish(mut self, lock: &CommitLock) -> Result<Ready> {
+        let Self { pipeline, now, .. } = self;
+        let basis = now.clone();
+        let mut writes = Writes::knowing_packs(Box::new(move |window, key| {
+            basis.may_have_packed(window, key)
+        }));
+        let mut authors = Vec::new();
+        for Placed { terms, reach } in &self.placed {
+            terms.local.write(&mut writes);
+            authors.push((terms.clients_version(), reach.as_slice()));
+        }
+        let note_numbers = self.wants_notes.then_some(&pipeline.shared.note_numbers);
+        let mut out = Rewriter::new(writes, now.fleet(), note_numbers);
+        out.rehearsed = self.rehearsed;
+        out.keeper = pipeline.keeper(now, Size::Small);
+        let history = Recording::begin(&pipeline.history, now);
+        if let Some(history) = &history {
+            if self.placed.iter().any(|it| it.terms.needs_history) {
+                history.insist();
+            }
+            let shown = ScopeSet::clone(&self.shown);
+            out.recorder = Recorder::new(history, shown, self.clients, &authors);
+        }
+
+        let rows = self.round.write(&mut out);
+        self.placer.add_records(pipeline, now, &self.shown)?;
+        let heads = self.placer.write(now, &[], &mut out)?;
+        let (mut writes, mut totals) = out.finish();
+
+        if let Some(history) = &history {
+            history.finish(
+                now,
+                (now.schema(), now.holdings(), &self.shown),
+                &mut writes,
+            )?;
+        }
+        let may_repair = self.placed.iter().any(|it| it.terms.is_behind_heads);
+        let change = Change {
+            now,
+            kept: std::mem::take(&mut totals.kept),
+            breaks_with_past: may_repair && totals.changes_items(),
+            is_alone: lock.written.is_alone(Size::Small),
+        };
+        let pending = pipeline.prepare(lock, &self.placed, change, &mut writes)?;
+        totals.write(&mut writes);
+        totals.apply(&mut self.facts);
+        if let Some(of_others) = &self.tables_of_others {
+            let is_merged =
+                |it: &&TableId| of_others.contains(it) || !self.tables_of_clients.contains(it);
+            self.facts.note_merged_rows(&totals.altered);
+            self.facts
+                .note_merged(totals.tables.iter().filter(is_merged));
+        }
+        Ok(Ready {
+            writes,
+            pending,
+            rows,
+            facts: self.facts,
+            heads,
+            lacks_history: history.is_some_and(|it| it.lacks_clients_values()),
+        })
     }
-    *may_be_written = true;
-    let written = shared.engine.write(writes);
-    *may_be_written = !matches!(written, Err(Error::DiskFull));
-    shared.tally.lock().count(uncounted, &written);
-    written?;
-    shared.cutter.lock().apply(cut);
-    lock.written.add(Size::Small, &rows);
-    shared.install(&lock, facts, heads);
-    Ok(outcomes)
 }

@@ -14,21 +14,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use siding_crdt::bytes::Reader;
-use siding_crdt::{Document, RowKey};
 use siding_disk::Result;
 
-use crate::gc::live_set::Sieve;
+use crate::gc::sieve::Sieve;
 use crate::input::changes::ChangeList;
 use crate::input::terms::{Source, Terms};
-use crate::keys::Sink;
-use crate::read::schema::{Derived, Schema};
+use crate::read::schema::Schema;
 use crate::read::snapshot::Snapshot;
 use crate::shared::Shared;
 use crate::size::Size;
-use crate::sort::run::{put_entry, read_entry};
+use crate::write::derivation::{Derivation, Derivations};
 use crate::write::placer::Placer;
 use crate::write::round::Round;
 
@@ -43,30 +40,7 @@ pub(crate) struct Rehearsal {
     /// Of the snapshot that it was made against.
     sequence: u64,
     schema: Arc<dyn Schema>,
-    rows: BTreeMap<RowKey, Derivation>,
-}
-
-/// The outcome of one call of [`Schema::derive`].
-pub(crate) struct Derivation {
-    old: Document,
-    new: Document,
-    entries: Entries,
-    notes: Vec<u8>,
-    took: Duration,
-}
-
-/// Changes to keys, in the order in which they were made.
-#[derive(Default)]
-struct Entries(Vec<u8>);
-
-impl Sink for Entries {
-    fn put(&mut self, key: &[u8], value: &[u8]) {
-        put_entry(&mut self.0, (key, Some(value)));
-    }
-
-    fn delete(&mut self, key: &[u8]) {
-        put_entry(&mut self.0, (key, None));
-    }
+    pub(super) rows: Derivations,
 }
 
 impl Rehearsal {
@@ -109,7 +83,7 @@ impl Rehearsal {
                 Some(known) if known.is_of(&old, &new) => known,
                 _ => Derivation::new(&**now.schema(), key, old, new, &mut buffer),
             };
-            derived_bytes += derivation.entries.0.len() + derivation.notes.len();
+            derived_bytes += derivation.bytes();
             if derived_bytes > BYTES_MAX {
                 return Ok(None);
             }
@@ -152,55 +126,5 @@ impl Rehearsal {
             }
         }
         Ok(to_redo > REDO_MAX)
-    }
-
-    /// What was derived for this change of the row `key`, if it is the one that was rehearsed.
-    pub(crate) fn find(&self, key: RowKey, old: &Document, new: &Document) -> Option<&Derivation> {
-        self.rows.get(&key).filter(|row| row.is_of(old, new))
-    }
-}
-
-impl Derivation {
-    fn new(
-        schema: &dyn Schema,
-        key: RowKey,
-        old: Document,
-        new: Document,
-        buffer: &mut Vec<u8>,
-    ) -> Self {
-        let (mut entries, mut notes) = (Entries::default(), Vec::new());
-        let mut out = Derived {
-            sink: &mut entries,
-            key: buffer,
-            notes: Some(&mut notes),
-        };
-        let began = Instant::now();
-        schema.derive(key, &old, &new, &mut out);
-        Self {
-            old,
-            new,
-            entries,
-            notes,
-            took: began.elapsed(),
-        }
-    }
-
-    /// Forwarded cells get other places each time, and nothing that is derived depends on those.
-    fn is_of(&self, old: &Document, new: &Document) -> bool {
-        self.old == *old && self.new.has_same_writes(new)
-    }
-
-    /// Does to `out` what the schema did.
-    pub(crate) fn replay(&self, out: &mut Derived<'_>) {
-        let mut reader = Reader(&self.entries.0);
-        while let Some((key, value)) = read_entry(&mut reader) {
-            match value {
-                Some(value) => out.sink.put(key, value),
-                None => out.sink.delete(key),
-            }
-        }
-        if let Some(notes) = &mut out.notes {
-            notes.extend_from_slice(&self.notes);
-        }
     }
 }

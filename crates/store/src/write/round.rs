@@ -8,26 +8,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use siding_crdt::provenance::Mover;
-use siding_crdt::{
-    ColumnId, Document, Dot, NodeKey, RowId, RowKey, ScopeId, ScopeSet, TableId, WriterId,
-};
+use siding_crdt::{Document, Dot, NodeKey, RowId, RowKey, ScopeId, ScopeSet, TableId, WriterId};
 use siding_disk::{Error, Result};
 
-use crate::gc::deaths::keep_dead;
 use crate::gc::forget::without_hidden;
-use crate::gc::leftovers::end_leftovers;
-use crate::gc::live_set::Sieve;
+use crate::gc::sieve::Sieve;
 use crate::input::changes::value_bytes;
 use crate::item_room::{displace, displace_overfull};
 use crate::keys::{self, Sink};
-use crate::moves::forwarding::{
-    drag, followed_parent, forward, has_wandered, rescue, sources_of_delete,
-};
+use crate::moves::follow::Follow;
+use crate::moves::forwarding::{drag, followed_parent, has_wandered, sources_of_delete};
+use crate::read::children::stored_children;
 use crate::read::snapshot::Snapshot;
-use crate::write::hidden::sift_shown;
 use crate::write::placer::{Placer, needs_place};
 use crate::write::rewrite::Rewriter;
-use crate::write::staged::{Prepared, Staged, child_of_any};
+use crate::write::settle::Settler;
+use crate::write::staged::{Prepared, Staged};
 
 /// A wave starts small and doubles while its rows turn out to be.
 const WAVE_ROWS: std::ops::RangeInclusive<usize> = 4..=1024;
@@ -60,52 +56,6 @@ impl Waves {
             self.len / 2
         };
         self.len = len.clamp(*WAVE_ROWS.start(), *WAVE_ROWS.end());
-    }
-}
-
-/// The rows whose parent or children may be in another scope.
-#[derive(Default)]
-pub(crate) struct Follow {
-    parents: BTreeSet<RowKey>,
-    children: BTreeSet<RowKey>,
-}
-
-impl Follow {
-    /// Takes in that `document` was given a new location. Its parent is looked into only if it `may_be_left_behind`.
-    pub(crate) fn add_move(&mut self, key: RowKey, document: &Document, may_be_left_behind: bool) {
-        // A row that has come back from a scope which this node lacks has only its relocation to show for it.
-        if has_wandered(document) || document.cell(ColumnId::RELOCATION).is_some() {
-            self.parents.insert(key);
-        }
-        self.children.extend(may_be_left_behind.then_some(key));
-    }
-
-    pub(crate) fn absorb(&mut self, other: Self) {
-        self.parents.extend(other.parents);
-        self.children.extend(other.children);
-    }
-
-    /// Whether the parents have more than `limit` descendants, stored or staged.
-    pub(crate) fn leads_to_more_than(&self, limit: usize, staged: &Staged) -> Result<bool> {
-        let (mut generation, mut count) = (Vec::from_iter(self.parents.iter().copied()), 0);
-        while !generation.is_empty() {
-            let mut parents = std::mem::take(&mut generation);
-            parents.sort_unstable();
-            parents.dedup();
-            generation = staged.children(&parents)?;
-            for of_one_table in parents.chunk_by(|one, next| one.table == next.table) {
-                generation.extend(stored_children(&staged.basis, of_one_table, limit + 1)?);
-            }
-            count += generation.len();
-            if count > limit {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.parents.is_empty() && self.children.is_empty()
     }
 }
 
@@ -164,7 +114,7 @@ impl<'a> Round<'a> {
     ) -> Result<()> {
         let (hidden, is_write) = (self.hidden(), needs_place(&change));
         let stored = &mut self.load(key)?.new;
-        sift_shown(sieve, key, (stored, &mut change), hidden)?;
+        sieve.sift(key, (stored, &mut change), hidden)?;
         let was_in = stored.scope();
         let has_taken_position = self.merge(key, change, was_in, placer)?;
         if is_write && !has_taken_position {
@@ -194,17 +144,14 @@ impl<'a> Round<'a> {
         document.join(change);
         document.review_fragments(key);
         document.hide(hidden);
-        keep_dead(now, holdings, key, document)?;
-        end_leftovers(now, (holdings, &[]), key, document)?;
-        rescue(key, document, withdrawn, holdings);
-        sources.extend(forward(
+        let settler = Settler {
             now,
-            key,
-            document,
-            holdings,
-            placer.scopes_to_redo(),
-            &placer.new_writers,
-        )?);
+            shown: holdings,
+            live_sets: &[],
+            to_redo: placer.scopes_to_redo(),
+            writers: &placer.new_writers,
+        };
+        sources.extend(settler.settle(key, document, withdrawn)?);
         let takes_position = needs_place(document);
         placer.place(key, document, &sources, was_in)?;
         if location
@@ -542,33 +489,4 @@ impl<'a> Round<'a> {
 
 fn parent_of(document: &Document) -> Option<RowKey> {
     document.location()?.parent
-}
-
-impl Snapshot {
-    /// The rows whose locations name one of the ascending `parents`.
-    pub fn children(&self, parents: &[RowKey]) -> Result<Vec<RowKey>> {
-        stored_children(self, parents, usize::MAX)
-    }
-}
-
-/// Up to `limit` children of the ascending `parents`.
-pub(crate) fn stored_children(
-    snapshot: &Snapshot,
-    parents: &[RowKey],
-    limit: usize,
-) -> Result<Vec<RowKey>> {
-    let mut children = Vec::new();
-    for neighbours in parents.chunk_by(|one, next| are_in_one_block(*one, *next)) {
-        let mut cursor = snapshot.scan_prefix(&keys::children_near(neighbours[0]), 0);
-        while children.len() < limit
-            && let Some((key, _)) = cursor.advance()?
-        {
-            children.extend(child_of_any(neighbours, key)?);
-        }
-    }
-    Ok(children)
-}
-
-fn are_in_one_block(one: RowKey, other: RowKey) -> bool {
-    keys::children_near(one) == keys::children_near(other)
 }

@@ -1,9 +1,12 @@
-//! Each crate's modules depend on each other in one direction only.
+//! Each crate's modules, and those of its large folders, depend on each other in one direction only.
 //!
 //! A crate's `layers.txt` lists its top-level modules, lowest first, with `#` before a comment. A
 //! module may use those on its own line and on earlier ones. A name that the crate's root imports
 //! counts as the module that it is from. What the root itself defines is above all of them, unless
 //! `lib` or `main` is listed.
+//!
+//! A line such as `[write]` or `[database/transaction]` begins the same kind of list for the modules of that
+//! folder. The folder's own file is their root, and is listed as `self`.
 
 mod paths;
 
@@ -28,43 +31,60 @@ fn ranks(layers: &str) -> BTreeMap<&str, usize> {
     ranks
 }
 
+/// The lists of a `layers.txt`, each with its folder. The crate's own has none.
+fn sections(layers: &str) -> impl Iterator<Item = (Vec<&str>, &str)> {
+    let mut sections = layers.split("\n[");
+    let of_crate = sections.next().map(|list| (Vec::new(), list));
+    of_crate.into_iter().chain(sections.map(|section| {
+        let (folder, list) = section.split_once(']').unwrap();
+        (folder.split('/').collect(), list)
+    }))
+}
+
 /// A source file.
 struct File {
     path: PathBuf,
-    /// The top-level module that it belongs to.
+    /// The module of the list that it belongs to.
     module: String,
     names_from_root: BTreeSet<String>,
 }
 
-fn source_files(src: &Path) -> Vec<File> {
+/// Those inside `folder`.
+fn source_files(src: &Path, folder: &[&str]) -> Vec<File> {
     let mut files = Vec::new();
-    for path in files_under(src) {
+    for path in files_under(&src.join(folder.join("/"))) {
         if path.extension().is_none_or(|extension| extension != "rs") {
             continue;
         }
         let relative = path.strip_prefix(src).unwrap();
-        let top = Path::new(relative.iter().next().unwrap());
-        let depth = relative.iter().count() - usize::from(relative.ends_with("mod.rs"));
+        let stem = relative.with_extension("");
+        let mut own = Vec::from_iter(stem.iter().map(|part| part.to_str().unwrap()));
+        own.pop_if(|last| *last == "mod");
         files.push(File {
             path: relative.to_owned(),
-            module: top.file_stem().unwrap().to_str().unwrap().to_owned(),
-            names_from_root: paths::names_from_root(&read_to_string(&path).unwrap(), depth),
+            module: own.get(folder.len()).unwrap_or(&"self").to_string(),
+            names_from_root: paths::names_from(folder, &read_to_string(&path).unwrap(), &own),
         });
     }
     files
 }
 
-fn breaches(folder: &Path, layers: &str) -> BTreeSet<String> {
-    let src = folder.join("src");
-    let root = if src.join("lib.rs").exists() {
-        "lib"
+/// What goes against the list `layers` of a `folder` in the crate at `path`.
+fn breaches(path: &Path, folder: &[&str], layers: &str) -> BTreeSet<String> {
+    let src = path.join("src");
+    let (root, root_file) = if !folder.is_empty() {
+        ("self", folder.join("/"))
+    } else if src.join("lib.rs").exists() {
+        ("lib", "lib".to_owned())
     } else {
-        "main"
+        ("main", "main".to_owned())
     };
-    let imports = paths::imports(&read_to_string(src.join(root).with_extension("rs")).unwrap());
-    let is_direct = DIRECT.iter().any(|name| folder.ends_with(name));
-    let files = source_files(&src);
-    let modules = BTreeSet::from_iter(files.iter().map(|file| file.module.as_str()));
+    let imports =
+        paths::imports(&read_to_string(src.join(root_file).with_extension("rs")).unwrap());
+    let is_direct = folder.is_empty() && DIRECT.iter().any(|name| path.ends_with(name));
+    let files = source_files(&src, folder);
+    let mut modules = BTreeSet::from_iter(files.iter().map(|file| file.module.as_str()));
+    modules.insert(root);
     let mut ranks = ranks(layers);
     ranks.entry(root).or_insert(usize::MAX);
 
@@ -73,11 +93,12 @@ fn breaches(folder: &Path, layers: &str) -> BTreeSet<String> {
         breaches.insert(format!("layers.txt lists {listed}, which is no module"));
     }
     for file in files.iter().filter(|file| file.module != root) {
+        let path = file.path.display();
         let Some(own) = ranks.get(file.module.as_str()) else {
-            breaches.insert(format!("give {} its place in layers.txt", file.module));
+            let module = [folder, &[&file.module]].concat().join("/");
+            breaches.insert(format!("give {module} its place in layers.txt"));
             continue;
         };
-        let path = file.path.display();
         for name in &file.names_from_root {
             let used = if modules.contains(name.as_str()) {
                 name
@@ -89,7 +110,7 @@ fn breaches(folder: &Path, layers: &str) -> BTreeSet<String> {
             };
             // What has no rank is another crate, or a module that is reported above.
             if ranks.get(used).is_some_and(|rank| rank > own) {
-                breaches.insert(format!("{path} uses {used}, a later layer (crate::{name})"));
+                breaches.insert(format!("{path} uses {used}, a later layer (for {name})"));
             }
         }
     }
@@ -104,8 +125,10 @@ fn no_module_uses_a_later_layer() {
         let folder = entry.unwrap().path();
         let name = folder.file_name().unwrap().display();
         if let Ok(layers) = read_to_string(folder.join("layers.txt")) {
-            let breaches = breaches(&folder, &layers);
-            all.extend(breaches.iter().map(|breach| format!("{name}: {breach}")));
+            for (inner, list) in sections(&layers) {
+                let breaches = breaches(&folder, &inner, list);
+                all.extend(breaches.iter().map(|breach| format!("{name}: {breach}")));
+            }
         } else if !EXEMPT.iter().any(|exempt| folder.ends_with(exempt)) {
             all.insert(format!("{name}: list its modules in layers.txt"));
         }

@@ -10,7 +10,7 @@ use siding_crdt::{
 };
 use siding_disk::Fetch;
 
-use crate::moves::borders::Lane;
+use crate::keys::Lane;
 use crate::moves::borders::namers::Lapse;
 use crate::read::snapshot::TableInDoubt;
 

@@ -14,9 +14,10 @@ use siding_crdt::{
 };
 use siding_disk::{Error, Fetch, Result};
 
+use crate::keys::Lane;
 use crate::moves::borders::arrivals::Arrivals;
 use crate::moves::borders::border::{Border, Naming, raise};
-use crate::moves::borders::{Borders, Lane, Preview};
+use crate::moves::borders::{Borders, Preview};
 use crate::read::recent::Recent;
 use crate::read::snapshot::Snapshot;
 

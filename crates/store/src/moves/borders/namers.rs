@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use siding_crdt::{Head, ScopeId, ScopeSet, Seq, WriterId};
 
-use crate::moves::borders::Lane;
+use crate::keys::Lane;
 use crate::moves::borders::border::{Naming, namings};
 
 /// For each stored head that names anything.

@@ -1,4 +1,4 @@
-//! Finds the names that a source file takes from the root of its crate.
+//! Finds the names that a source file takes from the root of its crate, or of a folder that it is in.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,48 +40,61 @@ fn tokens_of(stream: TokenStream) -> Vec<Token> {
     tokens
 }
 
-/// The first name of every path in `source` that passes through the crate's root, or `*` for all of
-/// them. The file's own module is `depth` below the root.
-pub fn names_from_root(source: &str, depth: usize) -> BTreeSet<String> {
-    let mut names = BTreeSet::new();
-    search(&tokens_of(source.parse().unwrap()), depth, &mut names);
-    names
+/// The first name of every path in `source` that passes through the module `root`, or `*` for all of
+/// them. `own` is the file's own module, which is inside `root`. Both are paths from the crate's root.
+pub fn names_from(root: &[&str], source: &str, own: &[&str]) -> BTreeSet<String> {
+    let mut search = Search {
+        root,
+        names: BTreeSet::new(),
+    };
+    search.look_through(&tokens_of(source.parse().unwrap()), own);
+    search.names
 }
 
-fn search(tokens: &[Token], depth: usize, names: &mut BTreeSet<String>) {
-    for (at, token) in tokens.iter().enumerate() {
-        match (&tokens[..at], token) {
-            ([.., Word(keyword), Word(_)], Braces(module)) if keyword == "mod" => {
-                search(module, depth + 1, names);
+struct Search<'a> {
+    root: &'a [&'a str],
+    names: BTreeSet<String>,
+}
+
+impl Search<'_> {
+    fn look_through(&mut self, tokens: &[Token], module: &[&str]) {
+        for (at, token) in tokens.iter().enumerate() {
+            match (&tokens[..at], token) {
+                ([.., Word(keyword), Word(name)], Braces(inner)) if keyword == "mod" => {
+                    self.look_through(inner, &[module, &[name]].concat());
+                }
+                // The rest of a path, which is followed from its start.
+                ([.., Separator], Word(_) | Braces(_)) => {}
+                (_, Braces(inner) | Brackets(inner)) => self.look_through(inner, module),
+                (_, Word(word)) if word == "crate" || word == "super" => {
+                    self.follow(&tokens[at..], module);
+                }
+                _ => {}
             }
-            // The rest of a path, which is followed from its start.
-            ([.., Separator], Word(_) | Braces(_)) => {}
-            (_, Braces(inner) | Brackets(inner)) => search(inner, depth, names),
-            (_, Word(word)) if word == "crate" || word == "super" => {
-                follow(&tokens[at..], depth, names);
-            }
-            _ => {}
         }
     }
-}
 
-/// Follows a path, which so far has led to a module `depth` below the root.
-fn follow(path: &[Token], depth: usize, names: &mut BTreeSet<String>) {
-    match path {
-        [Word(word), Separator, rest @ ..] if word == "crate" => follow(rest, 0, names),
-        [Word(word), Separator, rest @ ..] if word == "super" => follow(rest, depth - 1, names),
-        [Braces(group), ..] => {
-            for branch in group.split(|token| matches!(token, Mark(','))) {
-                follow(branch, depth, names);
+    /// Follows a path, which so far has led to `module`.
+    fn follow(&mut self, path: &[Token], module: &[&str]) {
+        match path {
+            [Word(word), Separator, rest @ ..] if word == "crate" => self.follow(rest, &[]),
+            [Word(word), Separator, rest @ ..] if word == "super" => {
+                self.follow(rest, &module[..module.len() - 1]);
             }
+            [Braces(group), ..] => {
+                for branch in group.split(|token| matches!(token, Mark(','))) {
+                    self.follow(branch, module);
+                }
+            }
+            [Word(name), ..] if module == self.root => {
+                self.names.insert(name.clone());
+            }
+            [Mark('*'), ..] if module == self.root => {
+                self.names.insert("*".to_owned());
+            }
+            [Word(name), Separator, rest @ ..] => self.follow(rest, &[module, &[name]].concat()),
+            _ => {}
         }
-        [Word(name), ..] if depth == 0 => {
-            names.insert(name.clone());
-        }
-        [Mark('*'), ..] if depth == 0 => {
-            names.insert("*".to_owned());
-        }
-        _ => {}
     }
 }
 
@@ -129,8 +142,22 @@ fn every_way_to_the_root_is_seen() {
             use super::super::super::*;
         }
     "#;
-    let names = Vec::from_iter(names_from_root(source, 2));
+    let names = Vec::from_iter(names_from(&[], source, &["folder", "file"]));
     assert_eq!(names, ["*", "a", "b", "c", "d", "e"]);
+}
+
+#[test]
+fn every_way_to_a_folder_is_seen() {
+    let source = "
+        use crate::{outside::x, folder::{a, b::{inner, Other}}};
+        use super::{c, super::folder::d::X, super::outside::y};
+        mod tests {
+            use super::own;
+            use super::super::e;
+        }
+    ";
+    let names = Vec::from_iter(names_from(&["folder"], source, &["folder", "file"]));
+    assert_eq!(names, ["a", "b", "c", "d", "e"]);
 }
 
 #[test]

@@ -3,21 +3,19 @@
 //! A drag's old half depends on nothing in the new scope, since any node that holds both forwards the row itself. A node
 //! that comes to hold both later must do so then.
 
-use siding_crdt::{Document, Dot, ScopeSet};
+use siding_crdt::{Document, Dot, RowKey, ScopeSet};
 use siding_disk::Result;
 
-use crate::input::changes::Changes;
 use crate::moves::forwarding::is_dragged_away;
 use crate::read::snapshot::Snapshot;
-use crate::shared::Shared;
 
-/// An empty change for each stored row that lives in a new one of the `gained` scopes, so that the merge forwards it.
-pub(crate) fn rows_gone_to(
-    shared: &Shared,
+/// Gives `revisit` each stored row that lives in a new one of the `gained` scopes, so that the merge forwards it.
+pub(crate) fn find_rows_gone_to(
     stored: &Snapshot,
     gained: &ScopeSet,
-) -> Result<Option<Changes>> {
-    let (shown, mut changes) = (stored.shown_scopes(), None);
+    mut revisit: impl FnMut(RowKey) -> Result<()>,
+) -> Result<()> {
+    let shown = stored.shown_scopes();
     for scope in stored.scopes()? {
         if !shown.contains(scope) {
             continue;
@@ -25,12 +23,11 @@ pub(crate) fn rows_gone_to(
         for item in stored.item_keys(scope, Dot::MIN..=Dot::MAX) {
             let (_, key) = item?;
             if has_gone_to(&stored.document(key)?, stored, gained) {
-                let changes = changes.get_or_insert_with(|| Changes::new(shared));
-                changes.add(key, Document::default())?;
+                revisit(key)?;
             }
         }
     }
-    Ok(changes)
+    Ok(())
 }
 
 /// Whether `row` has followed its parent to one of the `gained` scopes, which `stored` does not hold.

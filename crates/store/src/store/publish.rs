@@ -1,0 +1,236 @@
+//! The way in for peers' changes.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use siding_blobs::References;
+use siding_crdt::{Dependency, ScopeId, ScopeSet, TableId, Version};
+use siding_disk::{Result, share_out};
+
+use crate::gc::live_set::LiveSet;
+use crate::input::batch::{Batch, Publication};
+use crate::input::changes::{Changes, join_rows};
+use crate::input::overlap::{Extent, separate};
+use crate::input::terms::{Source, Terms};
+use crate::size::Size;
+use crate::sort::run::Run;
+use crate::store::Store;
+use crate::store::upkeep::Upkeep;
+use crate::write::merge::Publisher;
+use crate::write::revisits::{apply_live_sets, rows_gone_to, show_again};
+
+/// A merge of this many rows puts compaction off.
+const BURST_ROWS: usize = 8192;
+
+/// See [`Store::follow_merges`].
+pub(crate) type AfterMerge = Box<dyn Fn(Instant, u64) + Send + Sync>;
+
+/// A publication, taken apart for the write path.
+struct Incoming {
+    changes: Vec<Changes>,
+    terms: Terms,
+    /// Of its items or of its heads, whichever are more.
+    count: usize,
+    extent: Extent,
+    gained: Option<ScopeSet>,
+    shown_again: BTreeSet<ScopeId>,
+    live_sets: Vec<LiveSet>,
+}
+
+impl Incoming {
+    fn tables(&self) -> BTreeSet<TableId> {
+        self.changes
+            .iter()
+            .flat_map(|it| &it.tables)
+            .copied()
+            .collect()
+    }
+
+    /// Whether it may be fit for a group commit, as far as can be told without reading its rows here.
+    fn seems_small(&self, small_rows: usize) -> bool {
+        let only_adds_rows =
+            self.gained.is_none() && self.shown_again.is_empty() && self.live_sets.is_empty();
+        only_adds_rows && self.count <= small_rows && self.changes.iter().all(Changes::are_small)
+    }
+}
+
+impl Store {
+    pub fn batch(&self) -> Batch {
+        Batch {
+            changes: Changes::new(&self.shared),
+            scopes: BTreeSet::new(),
+            extent: Extent::default(),
+            references: References::default(),
+            clock: self.shared.options.clock.clone(),
+            burst: self.shared.deferred_compaction.burst(),
+            row_ids: self.row_ids.clone(),
+            foreign_series: Box::default(),
+        }
+    }
+
+    /// Merges peers' changes. Returns once they are on disk and visible, all at once and with their index entries.
+    /// It takes no row lock, and a small publication does not wait for a large one, unless the rows that it
+    /// touches here turn out to be many or huge.
+    pub fn publish(&self, mut publication: Publication) -> Result<()> {
+        let began = Instant::now();
+        let first_note = self.next_note_number();
+        let _running = self.running_merges.enter(began, self.snapshot().sequence());
+        let mut returned = self.returned_heads(&publication)?;
+        let returns_own_writes = !returned.is_empty();
+        if publication.is_backup {
+            // It has its own record of which peers had those writes.
+            returned.clear();
+        }
+        let references = publication.take_references();
+        let upkeep = Upkeep::begin(self, &publication)?;
+
+        let merged = self.merge(publication, returned);
+        if merged.is_ok() {
+            self.blobs().announce(references);
+        }
+        upkeep.finish(&merged);
+        merged?;
+
+        if returns_own_writes {
+            self.own_merges.fetch_add(1, Ordering::AcqRel);
+        }
+        if let Some(after_merge) = self.after_merge.get() {
+            after_merge(began, first_note);
+        }
+        Ok(())
+    }
+
+    /// Writes `publication`, in a group commit if it is small and to the side if not. `returned` are as in [`Terms`].
+    pub(super) fn merge(&self, publication: Publication, returned: Vec<Dependency>) -> Result<()> {
+        let mut incoming = self.take_apart(publication, returned)?;
+        if incoming.seems_small(self.shared.options.small_rows) {
+            self.shared.brake.pass(&incoming.tables(), incoming.count);
+            let rows = join_rows(incoming.changes.into_iter().flat_map(Changes::into_list));
+            let Some(too_large) = self.queue.merge(&self.pipeline, rows, incoming.terms)? else {
+                return Ok(());
+            };
+            let mut changes = Changes::new(&self.shared);
+            for (key, change) in too_large.changes {
+                changes.add(key, change)?;
+            }
+            incoming.changes = vec![changes];
+            incoming.terms = too_large.terms;
+        }
+        self.merge_large(incoming)
+    }
+
+    fn merge_large(&self, mut incoming: Incoming) -> Result<()> {
+        let shared = &*self.shared;
+        if let Some(gained) = &incoming.gained {
+            incoming.changes.extend(rows_gone_to(shared, gained)?);
+        }
+        let _under_way = shared.large_merges.read();
+        let tables = incoming.tables();
+        let mut runs = self.sort(incoming.changes, incoming.count)?;
+        let _in_burst = (incoming.count >= BURST_ROWS).then(|| {
+            let compaction = &shared.deferred_compaction;
+            compaction.begin_merge(&shared.engine, incoming.count, shared.options.threads)
+        });
+        let mut publisher = if incoming.shown_again.is_empty() {
+            Publisher::begin_merge(&self.pipeline, tables)
+        } else {
+            Publisher::begin(&self.pipeline, Size::Large)
+        };
+
+        let staged = &mut publisher.staged;
+        runs.extend(show_again(shared, staged, &incoming.shown_again)?);
+        runs.extend(apply_live_sets(shared, staged, incoming.live_sets)?);
+        if let Some(gained) = &incoming.gained {
+            staged.plan.holdings = staged.plan.holdings.union(gained);
+        }
+        staged.plan.mends = incoming.terms.mends;
+        staged.plan.extent = incoming.extent;
+        if let Source::Peer { heads } = &incoming.terms.source {
+            publisher.expect_heads(heads)?;
+        }
+        publisher.merge(&runs, Version::PENDING)?;
+        drop(runs);
+        publisher.finish(incoming.terms, |_, _| Ok(())).map(drop)
+    }
+
+    fn take_apart(&self, publication: Publication, returned: Vec<Dependency>) -> Result<Incoming> {
+        let Publication {
+            batches,
+            mut heads,
+            mends,
+            ..
+        } = publication;
+        let is_behind_heads = mends.is_some() || heads.is_empty() || self.needs_salvage();
+        // No peer can have more of this run's writers than the store does.
+        let own = self.writers();
+        heads.retain(|(_, writer), _| !own.contains(writer));
+        let mut scopes: BTreeSet<_> = heads.keys().map(|(scope, _)| *scope).collect();
+        scopes.extend(batches.iter().flat_map(|batch| &batch.scopes));
+        let count = heads.len().max(batches.iter().map(Batch::len).sum());
+        let mut batches = Vec::from_iter(batches.into_iter().map(|it| (it.changes, it.extent)));
+        let extent = separate(&self.shared, &mut batches)?;
+        Ok(Incoming {
+            changes: batches.into_iter().map(|(changes, _)| changes).collect(),
+            terms: Terms {
+                source: Source::Peer { heads },
+                scopes,
+                mends,
+                is_behind_heads,
+                must_bring_no_doubt: publication.must_bring_no_doubt,
+                is_reissue: publication.is_reissue,
+                local: publication.local,
+                returned,
+                ..Terms::default()
+            },
+            count,
+            extent,
+            gained: publication.gained,
+            shown_again: publication.shown_again,
+            live_sets: publication.live_sets,
+        })
+    }
+
+    /// Sorts what is left to sort of `changes`, which have `count` items.
+    fn sort(&self, changes: Vec<Changes>, count: usize) -> Result<Vec<Run>> {
+        let threads = changes
+            .len()
+            .clamp(1, self.shared.options.threads_for(count * 128));
+        let sorted = share_out(threads, changes.into_iter().map(Ok), |changes| {
+            changes.map(Changes::into_runs).collect::<Result<Vec<_>>>()
+        })?;
+        Ok(sorted.into_iter().flatten().flatten().collect())
+    }
+
+    /// The heads of this very node in which `publication` is ahead, in order.
+    fn returned_heads(&self, publication: &Publication) -> Result<Vec<Dependency>> {
+        let snapshot = self.snapshot();
+        let mut returned = Vec::new();
+        for (&(scope, writer), head) in &publication.heads {
+            if head.origin.node == self.node() {
+                let known = snapshot.head(scope, writer)?;
+                if known.is_none_or(|known| known.position < head.position) {
+                    returned.push(Dependency {
+                        scope,
+                        writer,
+                        position: head.position,
+                    });
+                }
+            }
+        }
+        Ok(returned)
+    }
+
+    /// How many merges of this run have brought writes of this very node that it lacked. Any at all
+    /// show that the data directory was restored, or has a clone.
+    pub fn own_merges(&self) -> u64 {
+        self.own_merges.load(Ordering::Acquire)
+    }
+
+    /// Has [`Store::publish`] call `after_merge` before it returns, with no lock held and with the time at which it began and
+    /// the lowest number that its notes can have. What that commits is therefore in place before the merge is acknowledged.
+    pub fn follow_merges(&self, after_merge: impl Fn(Instant, u64) + Send + Sync + 'static) {
+        let is_first = self.after_merge.set(Box::new(after_merge)).is_ok();
+        assert!(is_first, "only one caller follows the merges");
+    }
+}
