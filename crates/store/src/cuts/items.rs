@@ -5,7 +5,8 @@ use std::iter::Peekable;
 use siding_crdt::{Document, Dot, Item, RowKey, Seq};
 use siding_disk::Result;
 
-use crate::cuts::{Cuts, KEPT, Lane, damaged, split_kept_key};
+use crate::cuts::{Cuts, KEPT, damaged, split_kept_key};
+use crate::keys::Lane;
 
 impl Cuts {
     /// The items at the positions `after + 1..=through`, as the cut `sequence` has them. It must cover those, and they must be
@@ -68,7 +69,7 @@ fn next_joined(
     let (place, count) = (item.place, item.cells.len());
     while let Some(part) = kept.next_if(|it| it.as_ref().map_or(true, |it| it.place == place)) {
         let mut part = part?;
-        // A thief can have put another row at the dot for a while (`write/room.rs`).
+        // A thief can have put another row at the dot for a while (`item_room.rs`).
         if part.key == item.key {
             item.cells.append(&mut part.cells);
         }
