@@ -20,11 +20,7 @@ pub enum LastFullDepot {
 
 impl LastFullDepot {
     /// Judges a call after which none of `leaving` is a full depot. The old key of one that was emptied is none.
-    pub fn check(
-        self,
-        (roster, own): (&Roster, NodeId),
-        leaving: &BTreeSet<NodeId>,
-    ) -> Result<()> {
+    pub fn check(self, (roster, own): (&Roster, NodeId), leaving: &BTreeSet<NodeId>) -> Result<()> {
         if self == Self::GiveUp {
             return Ok(());
         }

@@ -23,8 +23,8 @@ use crate::peer::table::Callee;
 use crate::peer::{advertised, calls, dialling, discovery, holders};
 use crate::strict::StrictGate;
 use crate::{
-    Collection, Config, Effort, Error, InDoubt, LastSeen, PeerReport, Result, Safety, SyncMode, Undelivered,
-    housekeeping, local,
+    Collection, Config, Effort, Error, InDoubt, LastSeen, PeerReport, Result, Safety, SyncMode,
+    Undelivered, housekeeping, local,
 };
 
 /// How long a publication that is under way may delay a shutdown. Cutting one short loses nothing.

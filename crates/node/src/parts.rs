@@ -138,7 +138,9 @@ fn take_commands(
             network.skip_absent_peers();
             Ok(())
         }
-        Request::Seed { scopes } => backup::answer(&database, &network, Some(scopes), false, answer),
+        Request::Seed { scopes } => {
+            backup::answer(&database, &network, Some(scopes), false, answer)
+        }
     };
     let listening = control::listen(&folder, Arc::new(answer));
     if let Err(error) = &listening {

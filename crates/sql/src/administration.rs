@@ -269,7 +269,8 @@ fn revoke(call: &Call) -> Result<Value> {
     let is_cancelled = || runner.check_interrupt().is_err();
     let network = &runner.engine().network;
     let revoked = network.revoke(name, forced(call.value(1)), &is_cancelled);
-    let revoked = revoked.or_else(|error| runner.check_interrupt().and(Err(from_network(error))))?;
+    let revoked =
+        revoked.or_else(|error| runner.check_interrupt().and(Err(from_network(error))))?;
     // A second device that has been offline ever since looks just like an emptied one.
     if revoked.len() > 1 {
         let keys = Vec::from_iter(revoked.iter().map(ToString::to_string)).join(", ");

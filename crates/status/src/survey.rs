@@ -61,7 +61,10 @@ pub(crate) struct Safety {
 impl Safety {
     fn find(network: &Network) -> Result<Option<Self>> {
         let own = network.membership().roster().local();
-        if own.map_err(Error::internal)?.is_none_or(|it| it.role().is_depot()) {
+        if own
+            .map_err(Error::internal)?
+            .is_none_or(|it| it.role().is_depot())
+        {
             return Ok(None);
         }
         let effort = Effort {

@@ -32,6 +32,7 @@ mod apply;
 mod authority;
 pub mod blobs;
 mod config;
+pub mod copies;
 mod error;
 mod fanout;
 mod gc;

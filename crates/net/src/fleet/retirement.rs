@@ -108,14 +108,22 @@ fn ask_for_word(
     let (id, answer, asked_at) = (rand::random(), None, Instant::now());
     *node.retirement.awaited.lock() = Some(AwaitedWord { depot, id, answer });
     let remaining = remaining.to_vec();
-    connection.safety.send(SafetyNotice::Leave { id, remaining });
+    connection
+        .safety
+        .send(SafetyNotice::Leave { id, remaining });
     loop {
         if let Some(answer) = node.retirement.awaited.lock().as_ref()?.answer {
             return Some(answer);
         }
-        let is_connected = node.connections().iter().any(|it| Arc::ptr_eq(it, &connection));
+        let is_connected = node
+            .connections()
+            .iter()
+            .any(|it| Arc::ptr_eq(it, &connection));
         let silence = connection.line.reading().heard_at.max(asked_at).elapsed();
-        if !is_connected || connection.line.is_silent() && silence > LONGEST_SILENCE || is_cancelled() {
+        if !is_connected
+            || connection.line.is_silent() && silence > LONGEST_SILENCE
+            || is_cancelled()
+        {
             return None;
         }
         std::thread::sleep(POLL_INTERVAL);
@@ -123,7 +131,12 @@ fn ask_for_word(
 }
 
 /// The leaving depot's part. The vouchers that it waits for may come by the same connection, so it answers from another thread.
-pub(super) fn hear_leave(node: &Arc<Node>, from: &Arc<Connection>, id: u64, remaining: Vec<NodeId>) {
+pub(super) fn hear_leave(
+    node: &Arc<Node>,
+    from: &Arc<Connection>,
+    id: u64,
+    remaining: Vec<NodeId>,
+) {
     let (node, from) = (node.clone(), from.clone());
     if !node.authority.may_revoke(from.peer) {
         let risk = Some(Risk::Unknown);
@@ -169,7 +182,8 @@ fn risk_of_leaving(
     loop {
         let risk = safety.risk_to_node(&claim)?;
         let needs_backup = risk == Some(Risk::OnOneDepot) && remaining.len() == 1;
-        let is_over = began.elapsed() > CROSSING_PATIENCE || node.is_stopping.load(Ordering::Relaxed);
+        let is_over =
+            began.elapsed() > CROSSING_PATIENCE || node.is_stopping.load(Ordering::Relaxed);
         if risk.is_none() || needs_backup || is_over || is_cancelled() {
             return Ok(risk);
         }

@@ -21,7 +21,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use siding_store::{Dependency, NodeId, ScopeId};
-use siding_sync::Authority;
+use siding_sync::{Authority, copies};
 
 pub(crate) use self::claim::Claim;
 pub(crate) use self::keeping::record_backup;
@@ -100,7 +100,9 @@ impl<'a> Safety<'a> {
     /// The same, with the `claim` of an earlier moment.
     pub(crate) fn risk_to_node(&self, claim: &Claim) -> Result<Option<Risk>> {
         let node = self.node;
-        if node.store.is_damaged() || node.store.needs_salvage() || node.catch_up.waiting().is_some()
+        if node.store.is_damaged()
+            || node.store.needs_salvage()
+            || node.catch_up.waiting().is_some()
         {
             return Ok(Some(Risk::Unknown));
         }
@@ -170,7 +172,8 @@ impl<'a> Safety<'a> {
 
     /// Whether the copy of `scope` that `depot` has is one of those that make it safe.
     fn counts(&self, depot: NodeId, scope: ScopeId) -> bool {
-        let is_remaining = |remaining: &[NodeId]| depot != self.node.id && remaining.contains(&depot);
+        let is_remaining =
+            |remaining: &[NodeId]| depot != self.node.id && remaining.contains(&depot);
         self.remaining.is_none_or(is_remaining) && is_depot_of(self.node, depot, scope)
     }
 
@@ -208,24 +211,20 @@ fn is_depot_of(node: &Node, depot: NodeId, scope: ScopeId) -> bool {
         && !node.authority.has_left(&depot)
 }
 
-/// The rule. Each of `answers` says how one depot keeps the entries of `page`.
+/// Each of `answers` says how one depot keeps the entries of `page`.
 fn judge(page: &Page, answers: &[Vec<Kept>]) -> Option<Risk> {
     let mut risk = None;
     for (index, entry) in page.entries.iter().enumerate() {
         let kept = answers.iter().map(|answer| answer[index]);
-        let copies: usize = kept
-            .map(|kept| match kept {
-                Kept::Not => 0,
-                Kept::OnDisk => 1,
-                Kept::BackedUp => 2,
-            })
-            .sum();
-        match copies {
-            2.. => {}
-            _ if entry.file.is_some() => return Some(Risk::Attachments),
-            1 => risk = Some(Risk::OnOneDepot),
-            0 => return Some(Risk::OnNoDepot),
+        let depots = kept.clone().filter(|it| *it != Kept::Not).count();
+        if copies::is_safe(depots, kept.max() == Some(Kept::BackedUp)) {
+            continue;
+        } else if entry.file.is_some() {
+            return Some(Risk::Attachments);
+        } else if depots == 0 {
+            return Some(Risk::OnNoDepot);
         }
+        risk = Some(Risk::OnOneDepot);
     }
     risk
 }
@@ -248,11 +247,15 @@ mod tests {
             scope: ScopeId::GLOBAL,
             entries: vec![entry; 2],
         };
-        let risk = |answers: &[[Kept; 2]]| judge(&page, &Vec::from_iter(answers.iter().map(Vec::from)));
+        let risk =
+            |answers: &[[Kept; 2]]| judge(&page, &Vec::from_iter(answers.iter().map(Vec::from)));
         assert_eq!(risk(&[]), Some(Risk::OnNoDepot));
         assert_eq!(risk(&[[OnDisk, Not]]), Some(Risk::OnNoDepot));
         assert_eq!(risk(&[[BackedUp, OnDisk]]), Some(Risk::OnOneDepot));
-        assert_eq!(risk(&[[OnDisk, Not], [Not, OnDisk]]), Some(Risk::OnOneDepot));
+        assert_eq!(
+            risk(&[[OnDisk, Not], [Not, OnDisk]]),
+            Some(Risk::OnOneDepot)
+        );
         assert_eq!(risk(&[[BackedUp, BackedUp]]), None);
         assert_eq!(risk(&[[BackedUp, OnDisk], [Not, OnDisk]]), None);
     }

@@ -290,7 +290,7 @@ impl Store {
     /// How far this node's commits reached in the scopes that it has given up, and so has no heads of.
     pub fn given_up_writes(&self) -> Vec<Dependency> {
         let mut writes = Vec::new();
-        for (name, trail) in &self.shared.tally.lock().trails {
+        for (name, trail) in &self.pipeline.delivery.lock().trails {
             if matches!(name, TrailName::Closed(_)) {
                 writes.extend(trail.stretches.iter().flat_map(|stretch| &stretch.reach));
             }

@@ -16,13 +16,20 @@ use crate::{Result, local};
 type BackupHeads = BTreeMap<WriterId, Seq>;
 
 /// Records the heads of a backup that has been kept, in place of the last one's. It is `lacking` some large values.
-pub(crate) fn record_backup(node: &Node, saved: &Snapshot, lacking: &HashSet<BlobId>) -> Result<()> {
+pub(crate) fn record_backup(
+    node: &Node,
+    saved: &Snapshot,
+    lacking: &HashSet<BlobId>,
+) -> Result<()> {
     let blobs = node.replica.blobs();
     let mut scopes = BTreeMap::<ScopeId, BackupHeads>::new();
     for scope in saved.scopes()? {
         for found in saved.heads(scope, WriterId::MIN..=WriterId::MAX) {
             let (writer, head) = found?;
-            scopes.entry(scope).or_default().insert(writer, head.position);
+            scopes
+                .entry(scope)
+                .or_default()
+                .insert(writer, head.position);
         }
     }
     // A row is not saved without its ordinary values, unless those are lost for good.

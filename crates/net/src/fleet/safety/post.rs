@@ -110,7 +110,9 @@ fn hear_question(
     let Question { asker, page, .. } = &question;
     let digest = Question::digest(node.store.fleet(), *asker, question.nonce, page);
     if page.entries.len() > PAGE_ENTRIES || !question.signature.is_by(*asker, &digest) {
-        return Err(Trouble::Failed("the peer sent a forged question".to_owned()));
+        return Err(Trouble::Failed(
+            "the peer sent a forged question".to_owned(),
+        ));
     }
     let member = node.authority.member(*asker);
     let may_ask = |holds: &siding_store::ScopeSet| holds.contains(page.scope);

@@ -93,7 +93,9 @@ impl Safeguard {
         let mut held_up = BTreeSet::new();
         for table in tables.iter() {
             let known = earlier.get(&table.oid);
-            let mut found = known.filter(|it| it.read_at.elapsed() < REREAD_AFTER).cloned();
+            let mut found = known
+                .filter(|it| it.read_at.elapsed() < REREAD_AFTER)
+                .cloned();
             if let Some(known) = &found
                 && known.writes.are_safe(database, patience)?
             {
