@@ -23,3 +23,5 @@ The cost is that a false spare can beat a later write, as any late edit can.
 
 The same test found that a spare brought back a row which had moved on to a surviving scope, and been deleted there. A depot now looks for the successor's tombstone or death record first,
 which costs a look-up in each scope. The test is in `cases_sync_spares_deleted.py`, and covers the tombstone.
+
+Since 0.6.0 [no spares are made](../letting-go-of-a-copy.md). The cases of the merges run on a saved fleet of 0.5.0, and the others show that the latest backup keeps the rows.

@@ -20,3 +20,7 @@ We did not mark the table until its rescue, since a merge that is called off wou
 At first a statement waited only for the tables that it named. Another such test showed a STABLE function that counted no rows, and a parent that was deleted although it had children.
 It now waits for any table. The tests are in `cases_sync_rescued_rows_read_indirectly.py`.
 That also ended CORE-452, where DDL ran in the gap, and CORE-453, where a snapshot from the gap stayed pinned. Their cases have each passed once.
+
+## Since 0.6.0
+
+The first login after a start, or after catching up, finishes every rescue that a note tells of (`Checker::finish_rescues`). The case is `table_is_empty_after_a_crash_before_the_rescue`.

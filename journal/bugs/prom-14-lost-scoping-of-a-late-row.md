@@ -37,3 +37,8 @@ Cells are not signed, so after such a release altered software on a tablet that 
 
 **What is left.** As before, the release only lists the loss if the row has a value over 32 kB that the depot lacks, if its author is gone, or after those 30 days.
 Each has an expected failure in `cases_sync_spares.py`. We had thought that a late delete is lost too, but `late_delete_outlasts_the_loss_of_a_move` did not show that.
+
+## Since 0.6.0
+
+The move [waits until the rows are safe](../letting-go-of-a-copy.md), and no spares are made. The three cases that failed now restore the depot's latest backup, and pass (`cases_sync_lost_moves.py`).
+The spares that 0.5.0 left are still returned (`former_spares.rs`, `cases_upgrades_spares.py`).

@@ -41,3 +41,9 @@ The argument above does not cover this, since the tablet does get news.
 **Tests.** `reached_depot_counts_a_depot_that_has_shed_and_retaken_the_scope` and `a_depot_says_each_time_that_it_takes_a_scope_on_again`.
 
 **Cost.** The cell does not name the scope. So each tablet that is not connected to that depot says false until some depot confirms its work. A retaking under 0.4.0 left no cell.
+
+## A third attempt, for 0.6.0
+
+The case asks for false, offline, after a restore that sent the tablet nothing. Three ways were tried on paper. A lease that runs out passes the case, but so it does in the run with no restore,
+where D7's cases and every offline application need true. A restored depot could refuse to start until it has told each tablet, but the folder is gone before it starts. And the depot could promise only what a backup has,
+but that is another function, and it is now [`siding.is_safe()`](../letting-go-of-a-copy.md). So the proof stands, and docs/guarantees.md states the limit. The case now passes: `is_safe()` is false throughout, `reached_depot()` stays true, and the row is delivered again.

@@ -16,3 +16,9 @@ none of them, until a keeper has answered.
 **What is left.** An attachment that its author has evicted is lost with both of its copies, and is listed as `incomplete`. No node has its bytes then, so there is nothing to mend it from.
 
 `evicted_photograph_is_lost_with_both_keepers` is its expected failure.
+
+## A limit
+
+In the case, the bytes were on three disks. The tablet evicted them as `--attachments-mb` told it to, and the other two were destroyed. To ask for a backup besides two keepers would pass this case, and fail the one that also loses that backup.
+For any number of copies that lets a tablet evict, destroying that many loses the file, and never to evict breaks the limit on its disk. Parity across keepers only changes the number.
+So the limit is in docs/guarantees.md, and the case now checks that the row stays, that reading fails, and that the loss is listed.

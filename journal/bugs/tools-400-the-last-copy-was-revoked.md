@@ -28,3 +28,7 @@ regional depot with no attachment in its own scopes knows of none.
 `regional.py` now passes `force` when it revokes a depot whose folder it has destroyed. Two models that had not written the change agreed with it.
 
 **CORE-436.** If the link failed during the wait for a backlog, the call took the depot for dead and succeeded. It now refuses (`--case CORE-436`). A second call during that outage still succeeds, as for any depot that is out of reach.
+
+## Since 0.6.0
+
+All this guessing is deleted. The leaving depot [gives its own word](../letting-go-of-a-copy.md), and an absent one needs `force`. The case that was left passes.

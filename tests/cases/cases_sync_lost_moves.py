@@ -1,5 +1,5 @@
 """Rows that have moved to their first scopes are kept, although the depot that moved them is restored from its latest backup."""
-from rig import case, skewed
+from rig import answer, case, skewed
 from steps_holds import ALL, asks_for_a_release, reaches
 from steps_privacy import SECRET, expect_not_in_folder, files_with
 from steps_promises import QUICK_COLLECTION
@@ -184,3 +184,46 @@ def spare_brings_back_a_row_that_its_author_has_deleted(f):
 @case("held")
 def control_spare_leaves_its_authors_later_update(f):
     author_writes_the_successor(f, "UPDATE defects SET note = 'newer'", [("2", "newer")])
+
+
+def depot_moves_the_rows_again(f, flags, is_tablet_away):
+    """The backup that the move has waited for has every answer, so the restored depot may move the rows a second time."""
+    depot, tablet = f.pair(DEFECTS[0], "INSERT INTO defects VALUES (1, 1, 'a'), (2, 1, 'a'), (3, 3, 'a')", flags=flags)
+    depot.rows(DEFECTS[1])
+    f.sync()
+    tablet.run(["DELETE FROM defects WHERE id = 1", "UPDATE defects SET note = 'newer' WHERE id = 2"])
+    f.sync()
+    if flags:
+        reaches(f, tablet, "SELECT count(*) FROM siding.collection", [("0",)])
+    if is_tablet_away:
+        tablet.stop()
+    restore_latest(f, depot)
+    back_up(f, depot)
+    if is_tablet_away:
+        tablet.start()
+    asks_for_a_release(f, depot)
+    depot.rows("SELECT siding.release('tablet')")
+    f.sync()
+    comes_to(f, "kept", depot, ALL, [("2", "newer"), ("3", "a")], 10)
+    comes_to(f, "kept", tablet, ALL, [("2", "newer")], 10)
+    f.expect(not (lost := answer(depot, "TABLE siding.lost_updates")), f"listed: {lost}")
+
+
+@case("held", "PROM-14")
+def second_move_revives_no_deleted_row(f):
+    depot_moves_the_rows_again(f, (), is_tablet_away=False)
+
+
+@case("held", "PROM-14")
+def second_move_revives_no_collected_row(f):
+    depot_moves_the_rows_again(f, QUICK_COLLECTION, is_tablet_away=False)
+
+
+@case("held", "PROM-14")
+def second_move_revives_no_row_of_an_absent_tablet(f):
+    depot_moves_the_rows_again(f, (), is_tablet_away=True)
+
+
+@case("held", "PROM-14")
+def second_move_revives_no_collected_row_of_an_absent_tablet(f):
+    depot_moves_the_rows_again(f, QUICK_COLLECTION, is_tablet_away=True)

@@ -67,8 +67,9 @@ def restore(f, node, wait=True):
 
 
 def restore_latest(f, node):
-    """From the backup that the depot has asked for before a move, if it has."""
+    """From the backup that the depot has asked for before a move, if it has. It gets no further one."""
     f.backup_job.catch_up()
+    f.backup_job.stop()
     if os.path.exists(f"{node.dir}.latest"):
         os.replace(f"{node.dir}.latest", f"{node.dir}.backup")
     return restore(f, node)
