@@ -1,6 +1,7 @@
 """A tablet that is still in the fleet has let go of its photographs, and the only keeper that has them is revoked without force."""
 from rig import LAN, Profile, case, until
 from steps_photos import ATTACH, MB, SCOPE, TABLE, back_up, local, restore, siding, take
+from steps_retirement import revoke_after_a_backup
 from steps_sync import founder
 
 PHOTOS = range(30)
@@ -20,7 +21,7 @@ def is_spared(f, new):
     """The operator revokes the old depot on the new one, once its status has no warning of attachments."""
     f.sync(new)
     has_warned = until(lambda: "attachment" in siding(f, "status", "--data", new.dir).stdout, 5)
-    state = new.state("SELECT siding.revoke('old')")
+    state = revoke_after_a_backup(f, new, new)
     f.expect(state == "55000", f"kept: warned {has_warned}, the revocation gave {state}, and the only keeper left has {local(new)} of {len(PHOTOS)}")
 
 
@@ -89,4 +90,4 @@ def keeper_of_evicted_photographs_is_revoked_while_it_is_switched_off(f):
     f.sync(new)
     old.stop()
     make_keeper(new)
-    f.expect(new.state("SELECT siding.revoke('old')") == "55000", f"kept: the only keeper left has {local(new)} of {len(PHOTOS)}")
+    f.expect(revoke_after_a_backup(f, new, new) == "55000", f"kept: the only keeper left has {local(new)} of {len(PHOTOS)}")

@@ -3,6 +3,7 @@ import threading
 
 from rig import Profile, case
 from steps_photos import MB, SCOPE, TABLE, count, take
+from steps_retirement import revoke_after_a_backup
 from steps_sync import founder
 
 
@@ -15,7 +16,7 @@ def revoke_during_a_backlog(f, is_cut):
     f.require(not new.sync(3), "set-up: there is no backlog")
     outage = threading.Timer(2, new.cut if is_cut else lambda: None)
     outage.start()
-    state = new.state("SELECT siding.revoke('old')")
+    state = revoke_after_a_backup(f, new, new)
     outage.join()
     f.expect(state == "55000", f"kept: the revocation gave {state}, and the only node left has {count(new)} of 10 rows")
 

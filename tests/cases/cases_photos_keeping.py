@@ -25,7 +25,7 @@ def reached_depot_counts_a_keeper_that_is_gone(f):
     f.require(until(lambda: delivered(tablet), 60), f"converges: {errors(tablet)}")
     first.kill()
     tablet.heal(Profile(2, 100, 0))
-    second.start().rows("SELECT siding.revoke('first')")
+    second.start().rows("SELECT siding.revoke('first', force => true)")
     f.require(until(lambda: count(second) == 5, 60), f"converges: {errors(tablet)}")
     time.sleep(5)  # The tablet hears of the revocation, and is asked for the photographs, which take 20 s.
     f.require(until(lambda: delivered(tablet), 90), f"converges: {errors(tablet)}")
@@ -626,7 +626,7 @@ def author_with_a_late_change_waits_for_a_value_that_the_depot_lacks(f):
     lost.cut()
     take_schema(lost)
     lost.rows("CREATE TABLE forged (id int)")
-    depot.run(["SELECT siding.revoke('lost')", "SELECT siding.distrust('lost')"])
+    depot.run(["SELECT siding.revoke('lost', force => true)", "SELECT siding.distrust('lost')"])
     to_depot = author.links["depot"]
     author.links = {"lost": Link(f.emu, lost.sync_port, Profile(1, 100, 0))}
     author.start()

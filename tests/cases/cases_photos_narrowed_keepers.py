@@ -2,6 +2,7 @@
 from cases_photos_retired_keepers import PHOTOS, is_refused, old_and_new
 from rig import LAN, case, listed, until
 from steps_photos import PROMPT, local, set_mode
+from steps_retirement import revoke_after_a_backup
 from steps_strict import restart
 
 
@@ -14,7 +15,7 @@ def narrow_the_old_depot(f, is_revoked):
     old.flags = [*old.flags, *PROMPT]
     old.start()
     f.sync()
-    state = new.state("SELECT siding.revoke('old')") if is_revoked else "no call"
+    state = revoke_after_a_backup(f, new, new) if is_revoked else "no call"
     new.heal(LAN)
     until(lambda: local(new) == len(PHOTOS) or listed(new), 30)
     f.expect(local(new) == len(PHOTOS), f"kept: the revocation gave {state}, and {len(listed(new))} photographs are listed as lost")

@@ -1,6 +1,7 @@
 """Replacing the machine of the only depot, as docs/deploying.md says."""
 from rig import LAN, Profile, case, until
 from steps_photos import ATTACH, MB, SCOPE, TABLE, digest, local, read, siding, take
+from steps_retirement import revoke_after_a_backup
 
 PHOTOS = range(60)
 
@@ -16,7 +17,7 @@ def replace_depot(f, link, meanwhile):
     new.enrol()
     meanwhile(new)
     statuses = [siding(f, "status", "--data", depot.dir).stdout.lower() for depot in (old, new)]
-    if any("attachment" in status for status in statuses) or new.state(f"SELECT siding.revoke('{key}')"):
+    if any("attachment" in status for status in statuses) or revoke_after_a_backup(f, new, new, key):
         return False
     old.stop()
     new.stop()
@@ -45,6 +46,6 @@ def keeper_is_revoked_only_by_force_while_its_successor_fetches(f):
     new = f.add("new", [old], start=False)
     new.heal(Profile(1, 20, 0))
     new.enrol()
-    f.expect((state := new.state("SELECT siding.revoke('old')")) == "55000", f"refused: {state}")
+    f.expect((state := revoke_after_a_backup(f, new, new)) == "55000", f"refused: {state}")
     f.expect("attachments" in siding(f, "status", "--data", new.dir).stdout, "warns: the status does not")
     new.rows("SELECT siding.revoke('old', force => true)")

@@ -1,6 +1,7 @@
 """Ways in which a connected keeper is revoked, without force, before its successor has the photographs."""
 from rig import LAN, Profile, case, until
 from steps_photos import ATTACH, MB, SCOPE, TABLE, local, read, set_mode, siding, take
+from steps_retirement import revoke_after_a_backup
 from steps_strict import restart
 from steps_sync import founder
 
@@ -16,7 +17,7 @@ def old_and_new(f, earlier):
 
 
 def is_refused(f, revoker, new):
-    state = revoker.state("SELECT siding.revoke('old')")
+    state = revoke_after_a_backup(f, revoker, new)
     f.expect(state == "55000", f"kept: the revocation gave {state}, and the only keeper left has {local(new)} of {len(PHOTOS)} photographs")
 
 
@@ -70,7 +71,7 @@ def depot_that_keeps_no_attachments_revokes_a_later_keeper(f):
     assert read(third, 0) == read(old, 0)
     new.start()
     f.sync()
-    third.rows("SELECT siding.revoke('new')")
+    f.expect((state := revoke_after_a_backup(f, third, old, "new")) is None, f"revokes: it gave {state}")
 
 
 @case("held", "TOOLS-235")
@@ -102,9 +103,11 @@ def successor_revokes_the_last_keeper_while_that_is_switched_off(f):
 
 @case("held", "TOOLS-235")
 def successor_with_every_photograph_revokes_a_keeper_that_is_switched_off(f):
+    """It takes force, since the successor cannot know that it has every one."""
     old, new = old_and_new(f, [0, 1])
     new.heal(LAN)
     f.require(until(lambda: local(new) == 2, 60), "set-up: the photographs have not come")
     old.stop()
     restart(new)
-    new.rows("SELECT siding.revoke('old')")
+    is_refused(f, new, new)
+    new.rows("SELECT siding.revoke('old', force => true)")

@@ -6,6 +6,7 @@ import time
 from cases_photos_retired_keepers import PHOTOS, is_refused, old_and_new
 from rig import LAN, Profile, case, until
 from steps_photos import ATTACH, MB, SCOPE, TABLE, back_up, count, delivered, files, forget_damage, local, siding, take
+from steps_retirement import revoke_after_a_backup
 from steps_sync import founder, regional_depot
 
 SLOW = Profile(1, 20, 0)
@@ -45,6 +46,7 @@ def retire_both(f, *statements):
     f.settle()
     for statement in statements:
         time.sleep(3)
+        back_up(f, new)
         state = new.state(statement)
     f.expect(state == "55000", f"kept: the revocation gave {state}, and the only keeper left has {local(new)} of {len(PHOTOS)} photographs")
 
@@ -70,7 +72,7 @@ def retire_while_rows_cross(f, profile):
     assert until(lambda: delivered(tablet), 60)
     tablet.stop()
     old.rows("SELECT siding.revoke('tablet')")
-    if not warns(f, new) and new.state("SELECT siding.revoke('old')") is None:
+    if not warns(f, new) and revoke_after_a_backup(f, new, new) is None:
         new.heal(LAN)
         f.expect(until(lambda: count(new) == len(PHOTOS), 20), f"kept: the only node left has {count(new)} of {len(PHOTOS)} delivered rows")
 
@@ -115,7 +117,7 @@ def seed_without_the_values(f, *rules):
     assert siding(f, "restore", "--as-seed", "--skip-missing", "--data", new.dir, f.dir / "nightly.backup").returncode == 0
     new.invite = old.one("SELECT siding.create_invite()")
     new.heal(SLOW)
-    has_warned, state = bool(warns(f, new.start())), new.state("SELECT siding.revoke('old')")
+    has_warned, state = bool(warns(f, new.start())), revoke_after_a_backup(f, new, new)
     f.expect(state == "55000", f"kept: warned {has_warned}, the revocation gave {state}, and the only node left has {len(files(new))} files")
     forget_damage(f)
 

@@ -47,7 +47,7 @@ def lose_the_last_holder(f, delivers_to):
     west.rows("SELECT siding.set_scopes('east', ARRAY['3'])")
     f.require(until(lambda: not jobs(east, 1), 60), "set-up: the region was not given up")
     west.stop()
-    south.rows("SELECT siding.revoke('west')")
+    south.rows("SELECT siding.revoke('west', force => true)")
     east.stop()  # Or an enquiry might happen to be passed to it.
     calls(f, tablet, south).start()
     f.require(until(lambda: tablet.one("SELECT shut_out FROM siding.nodes WHERE name = 'west'"), 60), "set-up: the tablet has not heard")

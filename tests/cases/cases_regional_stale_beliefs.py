@@ -44,7 +44,7 @@ def reassign_the_former_holder(f, scopes, hears_between=True):
     f.require(until(lambda: not jobs(east, 1), 60), "set-up: the region was not given up")
     west.stop()
     east.stop()
-    south.rows("SELECT siding.revoke('west')")
+    south.rows("SELECT siding.revoke('west', force => true)")
     calls(f, tablet, south)
     if hears_between:
         tablet.start()

@@ -74,7 +74,7 @@ def replace_the_holder(f, with_notice):
     f.settle()
     work_offline(tablet)
     east.stop()
-    office.rows("SELECT siding.revoke('east')")
+    office.rows("SELECT siding.revoke('east', force => true)")
     north = regional(f, "north", office, (1,))
     add_job(north, with_notice)
     f.sync(north, west)

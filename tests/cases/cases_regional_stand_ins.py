@@ -3,6 +3,7 @@ import os
 import shutil
 
 from rig import Profile, answer, case, until
+from steps_retirement import revoke_after_a_backup
 from steps_store import small_disk
 from steps_sync import DEFECTS, TWO_DEFECTS, comes_to, founder, regional_depot
 
@@ -43,7 +44,7 @@ def third_depot_counts_a_promoted_one_only_once_its_copy_is_in(f):
     f.sync(west)
     f.require((state := west.state("SELECT siding.revoke('office')")) == "55000", f"last-copy-kept: the revocation gave {state}")
     east.heal()
-    f.expect(until(lambda: not west.state("SELECT siding.revoke('office')"), 60), "revokes: refused although the copy is in")
+    f.expect(until(lambda: not revoke_after_a_backup(f, west, east, "office"), 60), "revokes: refused although the copy is in")
     comes_to(f, "last-copy-kept", east, "SELECT count(*) FROM defects", [("2",)], 0)
 
 

@@ -38,7 +38,7 @@ def restore_behind_a_restored_depot(f, is_revoked, is_restarted=False):
     f.settle()
     tablet.cut()
     if is_revoked:
-        office.rows("SELECT siding.revoke('hub')")
+        office.rows("SELECT siding.revoke('hub', force => true)")
     restore(f, hub, wait=False)
     if is_restarted:
         hub.ready()

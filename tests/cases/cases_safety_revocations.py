@@ -3,7 +3,7 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import answer, case
+from rig import answer, case, until
 from steps_photos import ATTACH, SCOPE, TABLE, local, take
 from steps_holds import reaches
 from steps_sync import back_up, founder
@@ -47,6 +47,8 @@ def depot_with_two_successors_is_revoked_at_once(f):
 @case("held", "TOOLS-400")
 def depot_that_revokes_itself_needs_its_own_word_too(f):
     old, new = depots(f, "new")
+    # Until then it has not heard that the other's copy is in.
+    until(lambda: "holds everything" not in answer(old, REVOKE), 60)
     is_refused(f, old, "siding backup")
     back_up(f, new)
     f.expect((said := answer(old, REVOKE)) == [("",)], f"revokes: {said}")

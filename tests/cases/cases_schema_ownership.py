@@ -231,7 +231,7 @@ def holder_is_removed(f, holder_name, removal):
 @case("held")
 def owner_is_revoked(f):
     """Its heir owns the schema."""
-    holder_is_removed(f, "north", "SELECT siding.revoke('north')")
+    holder_is_removed(f, "north", "SELECT siding.revoke('north', force => true)")
 
 
 @case("held")
@@ -243,7 +243,7 @@ def owner_is_narrowed(f):
 @case("held")
 def borrower_is_revoked(f):
     """The right goes back to the owner."""
-    holder_is_removed(f, "south", "SELECT siding.revoke('south')")
+    holder_is_removed(f, "south", "SELECT siding.revoke('south', force => true)")
 
 
 @case("held")

@@ -172,7 +172,7 @@ def last_full_depot_is_neither_revoked_nor_narrowed_by_accident(f):
     for name in "second", "third":
         f.add(name, [head])
     f.settle()
-    regional.run(["SELECT siding.revoke('second')", "SELECT siding.set_scopes('third', '{1}')"])
+    regional.run(["SELECT siding.revoke('second', force => true)", "SELECT siding.set_scopes('third', '{1}')"])
     f.sync(regional)
     key = head.one("SELECT key FROM siding.nodes WHERE is_local")
     for node in regional, head:
@@ -187,7 +187,7 @@ def give_up_the_last_full_depot(f, call):
     head.stop()
     regional.rows(f"SELECT siding.{call}")
     f.expect(not regional.rows(FULL_DEPOTS), "forced: the head office is still a full depot")
-    state = regional.state("SELECT siding.revoke('head')")
+    state = regional.state("SELECT siding.revoke('head', force => true)")
     f.expect(state is None, f"afterwards: a revocation gave {state}")
 
 

@@ -52,7 +52,7 @@ def retire_the_revoker(f, is_full):
             fill(f, small, disk, 2)
         small.state("SELECT siding.revoke('tablet')")
         f.require(refuses_one(f, office), "set-up: the office has not heard")
-        office.rows("SELECT siding.revoke('small')")
+        office.rows("SELECT siding.revoke('small', force => true)")
     office.rows("INSERT INTO defects VALUES (1, 1, 'secret')")
     until(lambda: not office.one("SELECT shut_out FROM siding.nodes WHERE name = 'tablet'"), 3)
     reads_nothing(f, lost)
@@ -79,9 +79,9 @@ def revoke_both_full_depots(f, is_full):
         hub.start()
         if is_full:
             fill(f, hub, disk, 2)
-        states = [hub.state(f"SELECT siding.revoke('{name}')") for name in ("second", "first")]
+        states = [hub.state(f"SELECT siding.revoke({arguments})") for arguments in ("'second', force => true", "'first'")]
         out = hub.rows("SELECT name FROM siding.nodes WHERE shut_out IS NOT NULL")
-        wanted = (["53100", "53100"], []) if is_full else ([None, "55000"], [("second",)])
+        wanted = (["53100", "55000"], []) if is_full else ([None, "55000"], [("second",)])
         f.expect((states, out) == wanted, f"keeps-a-full-depot: got {states}, and {out} are shut out")
 
 
@@ -105,8 +105,8 @@ def join_on_a_revoked_depots_invite(f, is_full):
         f.sync(small.start())
         if is_full:
             fill(f, small, disk, 2)
-        if small.state("SELECT siding.revoke('stolen')") == "53100":
-            office.rows("SELECT siding.revoke('stolen')")
+        if small.state("SELECT siding.revoke('stolen', force => true)") == "53100":
+            office.rows("SELECT siding.revoke('stolen', force => true)")
         f.require(refuses_one(f, office), "set-up: the office has not heard")
         office.rows("INSERT INTO defects VALUES (1, 1, 'secret')")
         guest = f.add("guest", [office], (1,), start=False)

@@ -47,7 +47,7 @@ def return_to_a_new_server(f, days):
     new = f.add("new-server", [old])
     f.sync(new)
     old.stop()
-    new.rows("SELECT siding.revoke('old-server')")
+    new.rows("SELECT siding.revoke('old-server', force => true)")
     restart(new, peers=[], links={}, env=skewed(days * DAY))
     restart(tablet, peers=[new], links={new.name: Link(f.emu, new.sync_port, LAN)}, env=skewed(days * DAY))
     delivered = until(lambda: new.one("SELECT count(*) FROM defects") == 10, 30, 0.5)
@@ -81,7 +81,7 @@ def meet_a_mate(f, is_distrusted):
     f.sync(mate, depot)
     mate.cut()
     depot.stop()  # The founder has all that it ever signed.
-    founder.rows("SELECT siding.revoke('depot')")
+    founder.rows("SELECT siding.revoke('depot', force => true)")
     if is_distrusted:
         founder.rows("SELECT siding.distrust('depot')")
 
@@ -129,7 +129,7 @@ def outlive_the_inviter(f, days=0, is_distrusted=False, changes_schema=False):
     f.sync(mate, guest, tablet)
     depot.kill()
     tablet.rows(add_defects(10))
-    founder.rows("SELECT siding.revoke('depot')")
+    founder.rows("SELECT siding.revoke('depot', force => true)")
     if is_distrusted:
         founder.rows("SELECT siding.distrust('depot')")
     restart(founder, env=skewed(days * DAY))
@@ -179,7 +179,7 @@ def revoked_node_that_only_listens_takes_its_invite_up(f):
     depot = f.add("depot", [hub])
     f.settle()
     hub.stop()
-    depot.rows("SELECT siding.revoke('hub')")
+    depot.rows("SELECT siding.revoke('hub', force => true)")
     hub.invite = depot.one("SELECT siding.create_invite()")
     hub.start()
     hub.rows(add_defects(10))
@@ -197,7 +197,7 @@ def disowned_tablet_delivers_an_old_scope_once_it_is_given_it(f):
     tablet = f.add("tablet", [depot], (1,))
     depot.kill()
     tablet.rows(add_defects(10))
-    founder.run(["SELECT siding.revoke('depot')", "SELECT siding.distrust('depot')"])
+    founder.run(["SELECT siding.revoke('depot', force => true)", "SELECT siding.distrust('depot')"])
     tablet.links = {"founder": fleet.Link(f.emu, founder.sync_port, LAN)}
     restart(tablet, invite=founder.one("SELECT siding.create_invite(ARRAY['2'])"))
     has_joined = "SELECT 1 FROM siding.nodes WHERE name = 'tablet' AND shut_out IS NULL"
@@ -231,7 +231,7 @@ def carry_late_changes(f, *changes, tells_mate=False, scopes=(1,), meanwhile=lam
     depot.run(changes)
     f.sync(tablet, *[mate] * tells_mate)
     depot.kill()
-    founder.run(["SELECT siding.revoke('depot')", "SELECT siding.distrust('depot')"])
+    founder.run(["SELECT siding.revoke('depot', force => true)", "SELECT siding.distrust('depot')"])
     meanwhile(founder, tablet)
     restart(tablet, peers=[founder], links={founder.name: Link(f.emu, founder.sync_port, LAN)})
     f.require(until(lambda: "lapsed" in str(errors(tablet)), 60, 0.2), f"refused: {errors(tablet)}")
@@ -344,7 +344,7 @@ def mates_work_passes_a_late_change_and_the_distrusted_depots_does_not(f):
     f.sync(mate)
     f.sync(tablet)
     depot.kill()
-    founder.run(["SELECT siding.revoke('depot')", "SELECT siding.distrust('depot')"])
+    founder.run(["SELECT siding.revoke('depot', force => true)", "SELECT siding.distrust('depot')"])
     restart(tablet, peers=[founder], links={founder.name: Link(f.emu, founder.sync_port, LAN)})
     def news():
         return founder.rows("SELECT status FROM defects WHERE status <> 'early'")

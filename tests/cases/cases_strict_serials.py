@@ -59,7 +59,7 @@ def enrol_many(f, founder_retires):
     f.settle()
     if founder_retires:
         founder.stop()
-        depot.rows("SELECT siding.revoke('old-server')")
+        depot.rows("SELECT siding.revoke('old-server', force => true)")
         restart(depot, peers=[], links={})
     depot.rows("SELECT * FROM siding.create_invites(95, ARRAY['1'])")
     for number in range(96, 111):

@@ -112,7 +112,7 @@ def heir_of_the_schema_ends_a_roll_call(f):
     f.sync(second)
     first.kill()
     tablet.heal()
-    second.rows("SELECT siding.revoke('depot')")
+    second.rows("SELECT siding.revoke('depot', force => true)")
     comes_to(f, "moved", tablet, ALL, [("1", "1", "late")])
 
 

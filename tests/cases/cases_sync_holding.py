@@ -158,7 +158,7 @@ def rejoined_depot_waits_for_itself(f):
     b.enrol()
     f.settle()
     b.stop()
-    a.rows("SELECT siding.revoke('b')")
+    a.rows("SELECT siding.revoke('b', force => true)")
     b.invite = a.one("SELECT siding.create_invite()")
     b.heal(Profile(100, 100, 0))
     b.start()

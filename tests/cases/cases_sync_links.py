@@ -57,7 +57,7 @@ def new_invite_is_ignored_after_issuer_is_lost(f):
     tablet.start()
     tablet.rows("INSERT INTO defects VALUES (1, 1, 'a week of work')")
     if not CONTROL:
-        a.rows("SELECT siding.revoke('b')")
+        a.rows("SELECT siding.revoke('b', force => true)")
     tablet.stop()
     tablet.heal()
     tablet.invite = a.one("SELECT siding.create_invite(ARRAY['1'])")
@@ -254,7 +254,7 @@ def emptied_depot_answers_once_it_is_told_to_make_do_with_a_tablet(f):
     a.skip_absent_peers()
     f.require(until(a.usable, 60, 0.2), f"answers: {getattr(a, 'refusal', None)}")
     f.expect(a.one("SELECT count(*) FROM defects") == 1, "catches-up-first: it lacks the tablet's row")
-    a.rows("SELECT siding.revoke('b')")
+    a.rows("SELECT siding.revoke('b', force => true)")
     state = a.state("INSERT INTO defects VALUES (2, 2, 'a')")
     f.expect(not state, f"writes: an insert in a scope that nobody has left gets {state}")
 

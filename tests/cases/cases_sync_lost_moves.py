@@ -1,7 +1,6 @@
 """Rows that have moved to their first scopes are kept, although the depot that moved them is restored from its latest backup."""
 from rig import answer, case, skewed
 from steps_holds import ALL, asks_for_a_release, reaches
-from steps_privacy import SECRET, expect_not_in_folder, files_with
 from steps_promises import QUICK_COLLECTION
 from steps_sync import DEFECTS, back_up, comes_to, founder, restore_latest
 
@@ -41,28 +40,6 @@ def spare_of_a_tablet_with_a_fast_clock_is_thrown_away(f):
 @case("held")
 def control_spare_of_a_tablet_with_a_right_clock(f):
     comes_to(f, "kept", author_is_ahead(f, 0), ALL, [("2", "late")])
-
-
-def newcomer_is_there_at_the_release(f, scopes):
-    depot, tablet = f.pair(DEFECTS[0], scopes=(2,))
-    lose_the_move(f, depot, tablet, f"INSERT INTO defects VALUES (2, 3, '{SECRET}')")
-    newcomer = f.add("newcomer", [depot], scopes)
-    f.sync(newcomer)
-    f.require(not files_with(newcomer, SECRET), "set-up: the newcomer has the value before the release")
-    depot.rows("SELECT siding.release('tablet')")
-    reaches(f, depot, ALL, [("2", SECRET)])
-    expect_not_in_folder(f, depot, newcomer)
-
-
-@case("hole", "CORE-251")
-def returned_spare_reaches_a_tablet_of_another_region(f):
-    """A tablet of region 2 returns a row of region 3. One of regions 1 and 2, which joined after the move, must not be sent it."""
-    newcomer_is_there_at_the_release(f, (1, 2))
-
-
-@case("held")
-def control_newcomer_shares_no_scope_with_the_author(f):
-    newcomer_is_there_at_the_release(f, (1,))
 
 
 def author_is_given_scopes(f, grant):

@@ -12,6 +12,7 @@ from pathlib import Path
 from cases_sync_lost_moves import lose_the_move
 from rig import Skip, answer, by_hand, case, skewed, until
 from steps_holds import reaches
+from steps_privacy import SECRET, expect_not_in_folder, files_with
 from steps_sync import DEFECTS, comes_to
 
 SAVED = Path(__file__).parent.parent / "releases" / "0.5.0-spares.tar.xz"
@@ -27,7 +28,7 @@ LATE = f"""UPDATE defects SET qty = qty - 20 WHERE id = {ADDED_TO};
            UPDATE defects SET note = 'late' WHERE id = {NOTED};
            UPDATE defects SET crew = 'late', plan = repeat('x', 50000) WHERE id = {LARGE_PLAN};
            UPDATE defects SET crew = 'late', plan = repeat('x', 20000) WHERE id = {SMALL_PLAN};
-           INSERT INTO defects VALUES ({INSERTED}, 3, 'new', 0)"""
+           INSERT INTO defects VALUES ({INSERTED}, 3, 'new', 0, '{SECRET}')"""
 
 
 @by_hand("it writes saved folders, and scripts/releases runs it")
@@ -130,14 +131,42 @@ def control_small_columns_are_returned_together(f):
     crew_and_plan_are_returned(f, SMALL_PLAN, 20_000)
 
 
+def add_newcomer(f, depot, tablet, scopes):
+    newcomer = f.add("newcomer", [depot], scopes, start=False)
+    newcomer.env = depot.env
+    newcomer.enrol()
+    reaches(f, tablet, "SELECT 1 FROM siding.nodes WHERE name = 'newcomer'", [("1",)])
+    return newcomer
+
+
+def newcomer_is_there_at_the_release(f, scopes):
+    depot, tablet = upgraded(f)
+    newcomer = add_newcomer(f, depot, tablet, scopes)
+    f.require(not files_with(newcomer, SECRET), "set-up: the newcomer has the value before the release")
+    depot.rows("SELECT siding.release('tablet')")
+    if 1 in scopes:
+        f.sync()
+        depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '99'])")
+    reaches(f, depot, f"SELECT crew FROM defects WHERE id = {INSERTED}", [(SECRET,)])
+    expect_not_in_folder(f, depot, newcomer)
+
+
+@case("hole", "CORE-251")
+def returned_spare_reaches_a_tablet_of_another_region(f):
+    """A tablet of region 1 returns a row of region 3. One of regions 1 and 2, which joined after the move, must not be sent it."""
+    newcomer_is_there_at_the_release(f, (1, 2))
+
+
+@case("held")
+def control_newcomer_shares_no_scope_with_the_author(f):
+    newcomer_is_there_at_the_release(f, (2,))
+
+
 @case("loss", "PROM-14")
 def returned_row_does_not_go_by_a_mate_that_never_had_it(f):
     """The mate joins after the rule. The row waits until its author has a scope of its own."""
     depot, tablet = upgraded(f)
-    mate = f.add("mate", [depot], (1,), start=False)
-    mate.env = depot.env
-    mate.enrol()
-    reaches(f, tablet, "SELECT 1 FROM siding.nodes WHERE name = 'mate'", [("1",)])
+    add_newcomer(f, depot, tablet, (1,))
     depot.rows("SELECT siding.release('tablet')")
     f.sync(seconds=30)
     inserted = f"SELECT 1 FROM defects WHERE id = {INSERTED}"

@@ -140,7 +140,7 @@ class Wipes:
     def have_it_revoked(self, tablet, caller):
         key = self.shaky.one("SELECT key FROM siding.nodes WHERE is_local")
         self.shaky.kill()
-        self.sound.rows("SELECT siding.revoke(%s)", [key])
+        self.sound.rows("SELECT siding.revoke(%s, force => true)", [key])
         caller.links["sound"].heal()
         self.wait("hears", lambda: tablet.one("SELECT shut_out IS NOT NULL FROM siding.nodes WHERE key = %s", [key]))
 

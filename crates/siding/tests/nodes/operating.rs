@@ -154,7 +154,7 @@ fn a_revoked_node_is_unhealthy_even_offline_until_it_joins_again() {
     for (name, scopes) in [("tablet", &["1"][..]), ("second", &[])] {
         let (mut node, link) = join(&fleet, name, name, &depot, scopes);
         assert_says(&page(&node, "/healthz"), "HTTP/1.1 200");
-        depot.run(&format!("SELECT siding.revoke('{name}')"));
+        depot.run(&format!("SELECT siding.revoke('{name}', force => true)"));
         node.eventually(
             "SELECT last_error LIKE '%revoked%' FROM siding.peers",
             &["t"],
@@ -187,7 +187,7 @@ fn a_revoked_depot_that_calls_nobody_learns_it_from_its_callers() {
     let fleet = fleet();
     let founder = fleet.node("founder").status_page().start().unwrap();
     let (second, _link) = enrol(&fleet, "second", &founder, &[]);
-    second.run("SELECT siding.revoke('founder')");
+    second.run("SELECT siding.revoke('founder', force => true)");
     wait_until(|| page(&founder, "/healthz").contains("HTTP/1.1 503"));
     assert_unhealthy(&founder, "revoked");
 }

@@ -117,6 +117,7 @@ impl Mover {
 
     fn attempt(&self, database: &Arc<Database>, occasion: Occasion) -> Result<Progress> {
         let interrupt = database.checker.interrupt();
+        roll_call::become_caller(database.store())?;
         let stored = database.store().snapshot();
         let tables = self.answered_tables(database, &stored)?;
         if tables.is_empty() {

@@ -5,11 +5,16 @@
 //! closed row answers. An answer names a *closure*, which is a table with the very writes that made its rule, so it
 //! counts for nothing once that rule has been taken back.
 //!
+//! It also names the *caller*: the depot that is to move the rows, in its present incarnation. One that is restored, or that takes over from
+//! another, may not know of a move that was made already, and to repeat that would bring deleted rows back. So it needs new answers. A node
+//! that has seen the move gives none, and sends the move instead.
+//!
 //! ```text
 //! table     row    column   value
 //! ANSWERS   node   16       the closures that it keeps to, of 8 bytes each
 //!                  17       the last probe that it has heard
 //! PROBES    one    16       8 random bytes while a depot asks who is there, and otherwise nothing
+//!                  17       the caller's key and incarnation, or nothing for a founder that has never gone back
 //! ```
 //!
 //! Answers are not signed. A false one lets rows move early, and the edits that they miss are listed.
@@ -37,6 +42,7 @@ const PROBE_ROW: RowKey = RowKey {
     row: RowId(1),
 };
 const PROBE: ColumnId = ColumnId(16);
+const CALLER: ColumnId = ColumnId(17);
 
 const ANSWERS: TableId = TableId(24);
 const CLOSURES: ColumnId = ColumnId(16);
@@ -149,6 +155,24 @@ impl RollCall {
     }
 }
 
+/// Makes this node the caller, unless it is. The answers that any other was given then count for nothing.
+pub(super) fn become_caller(store: &Store) -> Result<()> {
+    let (stored, incarnation) = (store.snapshot(), store.incarnation());
+    let own = [&store.node().0[..], &incarnation.to_be_bytes()].concat();
+    let row = stored.document(PROBE_ROW).map_err(from_store)?;
+    let is_caller = match row.value(CALLER) {
+        Some(caller) => caller == own,
+        None => {
+            let member = Roster::new(&stored).local().map_err(from_members)?;
+            incarnation == 0 && member.is_some_and(|it| it.seat == 0)
+        }
+    };
+    if is_caller {
+        return Ok(());
+    }
+    write(store, PROBE_ROW, CALLER, &own)
+}
+
 /// Returns those that stay silent.
 fn wait_for_echoes(
     store: &Store,
@@ -213,7 +237,12 @@ fn closure_of(stored: &Snapshot, table: &Table) -> Result<Option<Closure>> {
         return Ok(None);
     }
     let writes = rule_times(stored, table)?;
-    Ok(Some((stable_hash(&writes) as u64).to_be_bytes()))
+    let row = stored.document(PROBE_ROW).map_err(from_store)?;
+    let hash = match row.value(CALLER) {
+        Some(caller) => stable_hash(&(writes, caller)),
+        None => stable_hash(&writes),
+    };
+    Ok(Some((hash as u64).to_be_bytes()))
 }
 
 fn closures_in(answer: &Document) -> BTreeSet<Closure> {
