@@ -18,7 +18,7 @@ from steps_sync import DEFECTS, comes_to
 SAVED = Path(__file__).parent.parent / "releases" / "0.5.0-spares.tar.xz"
 SCHEMA = [
     DEFECTS[0],
-    "ALTER TABLE defects ADD qty int NOT NULL, ADD crew text, ADD plan text",
+    "ALTER TABLE defects ADD qty int NOT NULL DEFAULT 0, ADD crew text, ADD plan text",
     "SELECT siding.set_merge('defects', 'qty', 'sum')",
     "SELECT siding.set_merge('defects', 'crew', 'together'), siding.set_merge('defects', 'plan', 'together')",
     "INSERT INTO defects SELECT id, 3, 'open', 100, 'open', 'none' FROM generate_series(1, 4) id",

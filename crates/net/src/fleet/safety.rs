@@ -145,16 +145,15 @@ impl<'a> Safety<'a> {
             }
             if judge(page, &own).is_some() {
                 let others = self.other_depots_of(page.scope)?;
-                if !others.is_empty() && !node.vouchers.was_asked_since(page, fresh_from) {
-                    post::ask(node, page);
-                }
-                open.push((page, own, others));
+                let is_asked = !others.is_empty()
+                    && (node.vouchers.was_asked_since(page, fresh_from) || post::ask(node, page));
+                open.push((page, own, others, is_asked));
             }
         }
-        for (page, own, others) in open {
+        for (page, own, others, is_asked) in open {
             loop {
                 let seen = node.vouchers.arrivals.count();
-                let is_over = self.is_over(deadline);
+                let is_over = !is_asked || self.is_over(deadline);
                 let goes_by_memory = is_over && self.trusts_absent && !self.is_cancelled();
                 let since = (!goes_by_memory).then_some(fresh_from);
                 let mut answers = node.vouchers.answers(node, page, &others, since);

@@ -81,6 +81,16 @@ pub fn siding(command: &str, folder: &Path) -> Command {
     siding
 }
 
+/// The operator's part in a table's first move to scopes. Tells whether closed rows on `depot` were waiting for a backup.
+pub fn back_up_if_awaited(depot: &Node) -> bool {
+    let waiting = depot.rows("SELECT 1 FROM siding.rules WHERE rule = 'awaits_backup'");
+    if waiting.is_empty() {
+        return false;
+    }
+    succeeds(siding("backup", depot.data()).arg(depot.data().with_extension("latest")));
+    true
+}
+
 /// Whether a program succeeded, and all that it printed. It must not crash.
 pub fn outcome(command: &mut Command) -> (bool, String) {
     let output = command.output().unwrap();

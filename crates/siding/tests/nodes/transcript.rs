@@ -138,10 +138,15 @@ impl Yard {
     pub fn sync(&self, names: &[&str]) {
         names.iter().for_each(|name| self.links[name].heal());
         // Once to deliver, and once to receive what the others delivered.
-        names
-            .iter()
-            .chain(names)
-            .for_each(|name| self.nodes[name].wait_for_sync().unwrap());
+        let sync_twice = || {
+            for name in names.iter().chain(names) {
+                self.nodes[name].wait_for_sync().unwrap();
+            }
+        };
+        sync_twice();
+        if back_up_if_awaited(&self.nodes["depot"]) {
+            sync_twice();
+        }
         names.iter().for_each(|name| self.links[name].cut());
     }
 

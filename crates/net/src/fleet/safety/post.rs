@@ -66,7 +66,12 @@ impl Mailbox {
     }
 }
 
-pub(super) fn ask(node: &Node, page: &Page) {
+/// False if there is nobody to send it to.
+pub(super) fn ask(node: &Node, page: &Page) -> bool {
+    let ways = ways(node, page.scope, None);
+    if ways.is_empty() {
+        return false;
+    }
     let nonce = rand::random();
     let digest = Question::digest(node.store.fleet(), node.id, nonce, page);
     let question = Question {
@@ -75,14 +80,12 @@ pub(super) fn ask(node: &Node, page: &Page) {
         page: page.clone(),
         signature: node.store.key().sign(&digest),
     };
-    let ways = ways(node, page.scope, None);
-    if !ways.is_empty() {
-        node.vouchers.note_question(digest, page);
-    }
+    node.vouchers.note_question(digest, page);
     for way in ways {
         let notice = SafetyNotice::Question(question.clone(), MAX_HOPS);
         way.safety.send(notice);
     }
+    true
 }
 
 pub(crate) fn hear(
