@@ -1,11 +1,10 @@
 """A depot is restored from a backup that was made before anybody joined it."""
 import shutil
 
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_photos import SCOPE, TABLE, back_up, count, siding
 
 
-@expected_failure
 @case("wrong", "OPS-30")
 def depot_whose_backup_knows_no_member_answers_at_once(f):
     depot = f.add("depot")

@@ -1,5 +1,5 @@
 """The only depot's backup has an open invite, which a tablet has used since. That tablet is out of reach after the restore."""
-from rig import answer, by_hand, case, expected_failure, until
+from rig import answer, case, until
 from steps_sync import DEFECTS, back_up, founder, restore
 
 
@@ -26,8 +26,6 @@ def restore_out_of_reach(f, depot, newcomers=()):
         assert until(newcomer.usable, 60)
 
 
-@by_hand("it would pass if the depot took over 15 s to start")
-@expected_failure
 @case("wrong", "TOOLS-437")
 def restored_depot_whose_only_other_member_was_revoked_waits_for_the_invited(f):
     """The revoked node counts towards the roster's size."""
@@ -37,8 +35,6 @@ def restored_depot_whose_only_other_member_was_revoked_waits_for_the_invited(f):
     restore_out_of_reach(f, depot)
 
 
-@by_hand("it would pass if the depot took over 15 s to start")
-@expected_failure
 @case("wrong", "TOOLS-437")
 def restored_depot_waits_for_the_invited_although_an_empty_tablet_joins(f):
     depot = founder(f, *DEFECTS)

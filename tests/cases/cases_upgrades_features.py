@@ -1,4 +1,4 @@
-"""What 0.4.0 has stored opens whole. Its fleet is not that of the earlier releases, whose forks and tablets' DDL it no longer allows."""
+"""What 0.4.0 and later releases have stored opens whole. Their fleet is not that of the earlier releases, whose forks and tablets' DDL they no longer allow."""
 import os
 
 import steps_upgrades
@@ -148,6 +148,13 @@ def check(f, saved):
             f.expect((got := answer(node, sql)) == [(wanted,)], f"goes-on: {sql} gives {got} on {node.name}")
 
 
+def come_from_backups(f, release):
+    saved = Saved(f, release, lay_out=lay_out)
+    saved.restore_backups()
+    check(f, saved)
+    start_from_seeds(f, saved)
+
+
 @case("held")
 def folders_of_0_4_0(f):
     """Every node of a fleet of 0.4.0 answers as it did, and the fleet then syncs to what 0.4.0 came to."""
@@ -157,7 +164,14 @@ def folders_of_0_4_0(f):
 @case("held")
 def backups_and_seeds_of_0_4_0(f):
     """The same with a depot and a tablet that come from backups. New nodes then start from seeds."""
-    saved = Saved(f, "0.4.0", lay_out=lay_out)
-    saved.restore_backups()
-    check(f, saved)
-    start_from_seeds(f, saved)
+    come_from_backups(f, "0.4.0")
+
+
+@case("held")
+def folders_of_0_5_0(f):
+    check(f, Saved(f, "0.5.0", lay_out=lay_out))
+
+
+@case("held")
+def backups_and_seeds_of_0_5_0(f):
+    come_from_backups(f, "0.5.0")

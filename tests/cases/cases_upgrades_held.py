@@ -75,16 +75,21 @@ def held_batch_of_0_4_0(f):
     release_after_the_upgrade(f, "0.4.0")
 
 
+@case("held")
+def held_batch_of_0_5_0(f):
+    release_after_the_upgrade(f, "0.5.0")
+
+
 @case("loss", "UPGRADE-20")
 def held_batch_of_0_2_0(f):
-    """The same from the release before."""
+    """The same from 0.2.0."""
     release_after_the_upgrade(f, "0.2.0")
 
 
 def package_would_replace(f, node):
     (f.dir / "etc/siding").mkdir(parents=True, exist_ok=True)
     (f.dir / "etc/siding/siding.toml").write_text(f'data = "/{node.name}"\n')
-    script = (RELEASES.parent.parent / "packaging/debian/preinst").read_text().replace("@FORMAT@", "9")
+    script = (RELEASES.parent.parent / "packaging/debian/preinst").read_text().replace("@FORMAT@", "10")
     return subprocess.run(["sh", "-c", script, "preinst", "upgrade"], env={**os.environ, "DPKG_ROOT": f.dir}, capture_output=True).returncode == 0
 
 

@@ -41,7 +41,7 @@ def scan(table):
 class Transaction:
     def __init__(self, run, sql, rng, kind):
         self.run, self.sql, self.rng, self.id = run, sql, rng, next(run.numbers)
-        self.regions = sql.node.scopes or REGIONS
+        self.regions, self.at_lock = sql.node.scopes or REGIONS, {}
         self.event = {"e": "txn", "id": self.id, **sql.who(), "kind": kind, "t0": clock(), "writes": [], "outcome": "no",
                       "receipt": rng.choice([GLOBAL, *self.regions, *self.regions])}
 
@@ -87,8 +87,10 @@ class Transaction:
     def update(self, table, count, where="true"):
         for uid, _, a, b in self.pick(table, count, where):
             column, old = self.rng.choice([("a", a), ("b", b)])
-            if old != self.id and self.sql(f"UPDATE {table} SET {column} = {self.id} WHERE uid = {uid} AND {column} = {old}"):
-                self.wrote("update", table, uid, saw={column: old})
+            if old != self.id and (rows := self.sql(f"UPDATE {table} SET {column} = {self.id} WHERE uid = {uid} AND {column} = {old} RETURNING a, b")):
+                # An update replaces what was there when its transaction first locked the row.
+                at_lock = self.at_lock.setdefault(uid, dict(zip("ab", rows[0])) | {column: old})
+                self.wrote("update", table, uid, saw={column: at_lock[column]})
 
 
 def fill(t):

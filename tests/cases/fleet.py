@@ -115,19 +115,16 @@ class Node:
         subprocess.run([self.fleet.opts.bin, "skip-absent-peers", "--data", self.dir], check=True)
 
     def ready(self):
-        """Waits for a login. Like an operator, it lets the node go on without peers that the case keeps away.
+        """Waits for a login. Like an operator, it lets the node go on without peers that the case keeps away, or if it has none.
 
         So a case that asks when a node first answers must wait on `usable`, or else have every node up and every link whole.
         """
-        refused_at = []
-
         def answers():
             if self.usable():
                 return True
-            if "skip-absent-peers" in str(self.refusal):
-                refused_at.append(time.monotonic())
-                if self.fleet.has_absentees() or refused_at[-1] > refused_at[0] + 20:
-                    self.skip_absent_peers()
+            is_alone = not any(node.proc for node in self.fleet.nodes if node is not self)
+            if "skip-absent-peers" in str(self.refusal) and (is_alone or self.fleet.has_absentees()):
+                self.skip_absent_peers()
 
         if not until(answers, self.fleet.patience):
             raise RuntimeError(f"{self.name} never accepted a login: {self.refusal}")

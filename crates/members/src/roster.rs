@@ -222,12 +222,6 @@ impl Roster {
         self.size() > count as u64
     }
 
-    /// Whether the founder is the only node that is known, and has made invites.
-    pub fn has_only_invites(&self) -> bool {
-        // The founder's own enrolment has one.
-        !self.is_larger_than(1) && self.snapshot.row_count(layout::INVITES) > 1
-    }
-
     /// All that `siding.release` has given up, in an order that is the same on all nodes.
     pub fn releases(&self) -> Result<Vec<Release>> {
         let mut releases = Vec::new();

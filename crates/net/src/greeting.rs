@@ -107,7 +107,7 @@ pub enum Notice {
     Joined,
     /// The sender, which may have greeted as one that is stale, has caught up in these scopes.
     Refreshed(siding_store::ScopeSet),
-    /// Between nodes that hold everything: when other nodes were last heard from.
+    /// Between depots: when other nodes were last heard from.
     LastSeenTable(Vec<(NodeId, LastSeen)>),
     /// How much has arrived of the large batch that the receiver is sending, if there is one.
     Arrived(Option<Progress>),

@@ -271,6 +271,15 @@ impl Network {
             .old_attachments_to_fetch(self.node.has_scopes_since())?)
     }
 
+    /// The names of the scopes that this node has been given, and of which it shows no row yet.
+    pub fn missing_scopes(&self) -> Vec<String> {
+        let own = self.node.authority.foreseen_member(self.node.id);
+        let shown = self.node.store.snapshot().shown_scopes();
+        let names = own.iter().flat_map(|own| own.scopes.names());
+        let missing = names.filter(|name| !shown.contains(siding_store::ScopeId::named(name)));
+        missing.cloned().collect()
+    }
+
     /// `text` for someone who has not logged in: each `--peer` goes by its number.
     pub fn without_addresses(&self, text: &str) -> String {
         let peers = self.node.peers.lock();

@@ -109,6 +109,11 @@ impl Watcher {
             ));
         }
         warnings.extend(warnings_about_disk(&self.sources.store));
+        if let Some(names) = listed(network.missing_scopes()).filter(|_| node.ready) {
+            warnings.push(format!(
+                "This node has yet to fetch scope {names}, so its queries find no row there. Keep it connected to a depot."
+            ));
+        }
         let mut members = roster.members().unwrap_or_else(|error| {
             warnings.push(format!("The fleet's members cannot be read: {error}."));
             Vec::new()

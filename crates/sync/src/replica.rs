@@ -4,6 +4,7 @@
 //! the inbox.
 
 mod packer;
+mod reassignment;
 mod receipts;
 pub(crate) mod reissue;
 pub(crate) mod shelf;
@@ -19,7 +20,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use siding_store::{Dependency, Doubt, NodeId, ScopeId, ScopeSet, Seq, Store};
 
+use crate::apply::merge::Gain;
 use crate::apply::merge::find_refusal;
+use crate::apply::readiness::Group;
 use crate::apply::readiness::Judge;
 use crate::apply::rush::Arrivals;
 use crate::apply::scheduler::{ApplyTurn, Scheduler, total_size};
@@ -39,6 +42,7 @@ use crate::reconcile::hand_over::Bookmark;
 use crate::reconcile::sets::position;
 use crate::reconcile::takeovers::{ScopeDrop, Takeovers};
 use crate::replica::packer::Packer;
+use crate::replica::reassignment::Reassignment;
 use crate::replica::receipts::Receipts;
 use crate::replica::reissue::Reissuers;
 use crate::replica::shelf::Shelf;
@@ -71,6 +75,7 @@ pub struct Replica {
     pub(crate) strides: Strides,
     pub(crate) wants: Wants,
     pub(crate) receipts: Receipts,
+    pub(crate) reassignment: Reassignment,
     pub(crate) reissuers: Arc<Reissuers>,
     pub(crate) packer: Packer,
     pub(crate) shelf: Shelf,
@@ -102,6 +107,7 @@ pub(crate) struct Schedule {
     pub bookmark: Option<Bookmark>,
     /// The sequence of the last snapshot that the transfers were judged by.
     judged_sequence: u64,
+    has_judged: bool,
     refusals: BTreeMap<NodeId, Refusal>,
 }
 
@@ -156,6 +162,7 @@ impl Replica {
             strides: Strides::default(),
             wants: Wants::default(),
             receipts: Receipts::default(),
+            reassignment: Reassignment::new(&store),
             reissuers: Arc::default(),
             collector: Collector::open(store.clone(), authority.clone(), wake.clone())?,
             repairs: AtomicU64::new(0),
@@ -314,6 +321,7 @@ impl Replica {
         schedule: &mut Schedule,
         now: Instant,
     ) -> Result<Option<(Work, ApplyTurn)>> {
+        self.review_reassignment();
         self.review_takeovers(schedule)?;
         if schedule.scope_drop.is_some() {
             let due = schedule
@@ -322,10 +330,15 @@ impl Replica {
             return Ok(due.map(|scopes| (Work::DropScopes(Box::new(scopes)), ApplyTurn::Both)));
         }
         if !schedule.to_hide.is_empty() && schedule.hide_after.is_none_or(|due| due <= now) {
-            let shown = self.store.snapshot().shown_scopes();
+            let snapshot = self.store.snapshot();
+            let shown = snapshot.shown_scopes();
             // A round may not have noticed yet that a scope has been given back and is shown again.
             let rights = self.authority.rights(&self.store.node());
-            let is_lost = |scope| rights.as_ref().is_none_or(|it| !it.read.contains(scope));
+            let outgoing = self.outgoing_scopes(&snapshot);
+            let is_lost = |scope| {
+                rights.as_ref().is_none_or(|it| !it.read.contains(scope))
+                    && !outgoing.contains(&scope)
+            };
             schedule
                 .to_hide
                 .retain(|scope| shown.contains(*scope) && is_lost(*scope));
@@ -345,7 +358,10 @@ impl Replica {
             return Ok(None);
         };
         self.finish_unsupplied(&view, schedule);
-        let some_finished = self.finish_needless(&mut view)?;
+        let outgoing = self.outgoing_scopes(&view.snapshot);
+        // The first judgement finds the held batches, which may give the rights that other batches were asked for under.
+        let is_first = !std::mem::replace(&mut schedule.has_judged, true);
+        let some_finished = self.finish_needless(&mut view, &outgoing, is_first)?;
         let (authority, staging) = (&*self.authority, &self.config.staging_directory);
         let judge = Judge::new(&view, authority);
         let ready = judge.largest_gaining_group()?;
@@ -372,6 +388,20 @@ impl Replica {
             (self.wake)();
         }
 
+        if is_first {
+            self.inbox.lock().mark_changed();
+            (self.wake)();
+            return Ok(None);
+        }
+        if ready.scopes == *judge.held_scopes() && !outgoing.is_empty() {
+            let without_outgoing = view.hiding(&outgoing);
+            let judge = Judge::new(&without_outgoing, authority);
+            let group = judge.largest_gaining_group()?;
+            if group.scopes != *judge.held_scopes() {
+                return Ok(self.swap_scopes(schedule, group, outgoing));
+            }
+        }
+
         let small_rows = self.store.options().small_rows as u64;
         let scheduler = &mut schedule.scheduler;
         let limits = (small_rows, authority.role(&self.store.node()).is_depot());
@@ -384,8 +414,29 @@ impl Replica {
         let Some(claimed) = self.inbox.lock().start_applying(&group.transfers) else {
             return Ok(None);
         };
-        let gained = (turn == ApplyTurn::Both).then_some(group.scopes);
+        let gained = (turn == ApplyTurn::Both).then_some(Gain {
+            scopes: group.scopes,
+            hides: BTreeSet::new(),
+        });
         Ok(Some((Work::Merge { claimed, gained }, turn)))
+    }
+
+    /// The merge that brings new scopes in place of the `outgoing` ones, once nothing else is being applied.
+    fn swap_scopes(
+        &self,
+        schedule: &Schedule,
+        group: Group<'_>,
+        outgoing: BTreeSet<ScopeId>,
+    ) -> Option<(Work, ApplyTurn)> {
+        if !schedule.scheduler.is_idle() {
+            return None;
+        }
+        let claimed = self.inbox.lock().start_applying(&group.transfers)?;
+        let gained = Some(Gain {
+            scopes: group.scopes,
+            hides: outgoing,
+        });
+        Some((Work::Merge { claimed, gained }, ApplyTurn::Both))
     }
 
     /// Ends the transfers whose large values will not come.
@@ -438,14 +489,19 @@ impl Replica {
 
     /// Ends the transfers that need not be applied, and brings `view` up to date with that. Says
     /// whether there were any.
-    fn finish_needless(&self, view: &mut InboxView) -> Result<bool> {
+    fn finish_needless(
+        &self,
+        view: &mut InboxView,
+        outgoing: &BTreeSet<ScopeId>,
+        may_gain_rights: bool,
+    ) -> Result<bool> {
         if view.transfers.is_empty() {
             return Ok(false);
         }
         // These were asked for under wider rights.
         let mut unwanted = Vec::new();
         let rights = self.authority.rights(&self.store.node());
-        if let Some(rights) = &rights {
+        if let Some(rights) = rights.as_ref().filter(|_| !may_gain_rights) {
             let wanted = rights.read.union(view.snapshot.holdings());
             // A batch that must follow one of those would be held back for ever, with its large values.
             unwanted = view
@@ -461,6 +517,11 @@ impl Replica {
             };
             unwanted.extend(view.transfers.select(reaches_it));
         }
+        // The first copy of a new scope must not count on a batch that cannot be applied without an outgoing one.
+        unwanted.extend(view.transfers.select(|it| {
+            (it.is_held_back() || it.is_interrupted() || it.is_stranded)
+                && outgoing.iter().any(|scope| it.scopes.contains(*scope))
+        }));
         self.spare_undelivered(view, &mut unwanted)?;
         let has_lapsed = |it: &Transfer| !it.is_applying() && it.has_lapsed(&*self.authority);
         unwanted.extend(view.transfers.select(has_lapsed));

@@ -270,6 +270,15 @@ impl Authority {
         (future.shut_out.is_none() && is_wider).then_some(granted)
     }
 
+    /// The scopes that a held batch gives to this node, if it is a tablet that loses others by it. It fetches them at once,
+    /// since that batch may be applied only together with them, in place of the lost ones.
+    fn scopes_due(&self, own: &Member) -> Option<ScopeSet> {
+        let foreseen = self.foreseen.lock().clone()?;
+        let loses_any = !foreseen.includes(&self.store.snapshot().shown_scopes());
+        let is_tablet = !own.role().is_depot() && foreseen != ScopeSet::Everything;
+        (is_tablet && loses_any).then_some(foreseen)
+    }
+
     fn narrowed(&self, own: Member) -> Member {
         let holdings = self
             .foreseen
@@ -311,6 +320,9 @@ impl siding_sync::Authority for Authority {
         }
         if *node != self.store.node() {
             rights.read = self.still_readable(&member, rights.read);
+        } else if let Some(due) = self.scopes_due(&member) {
+            rights.read = rights.read.union(&due);
+            rights.write = rights.write.union(&due);
         }
         Some(rights)
     }

@@ -85,6 +85,8 @@ pub(crate) struct CatchUp {
     pub fresh_scopes: watch::Sender<Option<ScopeSet>>,
     /// And the nodes that were as stale as itself, each with the scopes in which it has all that they had.
     pub absorbed: watch::Sender<BTreeMap<NodeId, ScopeSet>>,
+    /// When the folder was restored or found to be a copy, in microseconds since 1970.
+    restored_at: u64,
     /// Whether a peer has met a later run than this one.
     is_restored: AtomicBool,
     /// Whether the operator has said to go on without the peers that are out of reach.
@@ -174,6 +176,7 @@ impl CatchUp {
             began_from_backup: is_from_backup,
             fresh_scopes: watch::Sender::new(None),
             absorbed: watch::Sender::default(),
+            restored_at: local::read(store, local::RESTORED_AT)?.unwrap_or_else(|| now(store)),
             is_restored: AtomicBool::new(false),
             skips_absent_peers: skips_absent_peers.into(),
             started: Instant::now(),
@@ -245,6 +248,7 @@ impl CatchUp {
 /// For a store that was restored from a backup of a running node. That run went on after the backup, so the next start
 /// is given its number, by which the peers that met it know that this folder is old.
 pub fn note_restored(store: &Store) -> Result<()> {
+    local::write(store, local::RESTORED_AT, &now(store))?;
     local::write(store, local::FROM_BACKUP, &true)?;
     let saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
     local::write(
@@ -257,12 +261,17 @@ pub fn note_restored(store: &Store) -> Result<()> {
     )
 }
 
+fn now(store: &Store) -> u64 {
+    (store.options().clock)()
+}
+
 /// Takes a copy of a depot's files for a backup, which it may be. Tells whether this folder is one.
 fn note_copy(store: &Store, is_depot: bool) -> Result<bool> {
     if !Lineage::is_file_copy(store)? {
         return Ok(false);
     }
     if is_depot {
+        local::write_if_possible(store, local::RESTORED_AT, &now(store))?;
         local::write_if_possible(store, local::FROM_BACKUP, &true)?;
     }
     match Lineage::forget_file_copy(store) {
@@ -363,6 +372,9 @@ impl Node {
             return Ok(());
         }
         let mut state = self.catch_up.state.lock();
+        if state.has_first_copy {
+            self.replica.note_whole();
+        }
         if state.waiting.is_none() && !state.saved.behind {
             return Ok(());
         }

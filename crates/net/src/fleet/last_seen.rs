@@ -1,4 +1,4 @@
-//! When each node was last heard from, and which release it ran: by this node or, if this is a depot, by any other depot.
+//! When each node was last heard from, and which release it ran: by this node or, if this is a full depot, by any other depot.
 //!
 //! Depots pass the times on to each other as notices, outside sync: as rows, 3,000 tablets' comings and goings would be sent
 //! to 3,000 tablets. They are kept in a file beside the database, since a write to the store would give every session
@@ -104,7 +104,7 @@ impl Gossip {
                         age(told.at) >= NEWS_AFTER || told.release != sighting.release
                     })
             };
-            let sightings = if connection.is_resting() {
+            let sightings = if connection.is_resting() || !node.owes_sightings_to(connection.peer) {
                 LastSeenTable::new()
             } else {
                 node.sightings()
@@ -120,9 +120,18 @@ impl Gossip {
 }
 
 impl Node {
-    /// Whether this node and `peer` tell each other whom they have seen.
+    /// Whether this node may tell `peer` whom it has seen, and be told by it.
     pub fn gossips_with(&self, peer: NodeId) -> bool {
-        self.holds_everything(self.id) && self.holds_everything(peer)
+        self.is_depot(self.id) && self.is_depot(peer)
+    }
+
+    /// Sightings travel towards the full depots, so that their cost does not grow with the number of regional ones.
+    fn owes_sightings_to(&self, peer: NodeId) -> bool {
+        let is_way_up = |it: &Arc<Connection>| {
+            self.holds_everything(it.peer) && !it.is_resting() && !it.line.is_silent()
+        };
+        self.holds_everything(peer)
+            || !(self.holds_everything(self.id) || self.connections().iter().any(is_way_up))
     }
 
     pub fn sightings(&self) -> LastSeenTable {

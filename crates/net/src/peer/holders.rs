@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use siding_members::Member;
 use siding_store::{NodeId, NodeRole, ScopeId, ScopeSet};
+use siding_sync::Authority;
 use tokio::task::AbortHandle;
 
 use crate::error::Trouble;
@@ -106,12 +107,13 @@ struct Needs {
 impl Needs {
     fn of(node: &Node) -> Option<Self> {
         let own = node.authority.member(node.id);
-        let own = own.filter(|own| !own.role().is_depot() && own.shut_out.is_none())?;
-        let ScopeSet::Only(own) = own.holdings.clone() else {
+        own.filter(|own| !own.role().is_depot() && own.shut_out.is_none())?;
+        let ScopeSet::Only(own) = node.authority.rights(&node.id)?.read else {
             return None;
         };
         let snapshot = node.store.snapshot();
         let mut all = &own | snapshot.hidden_scopes();
+        all.extend(node.replica.scopes_of_stranded_batches());
         if let ScopeSet::Only(stored) = snapshot.holdings() {
             all.extend(stored);
         }

@@ -13,6 +13,7 @@ use crate::size::Size;
 use crate::store::Store;
 use crate::upgrade::Locals;
 use crate::write::changes::Changes;
+use crate::write::hidden::hide;
 use crate::write::merge::Publisher;
 use crate::write::terms::Terms;
 
@@ -28,14 +29,8 @@ impl Store {
         let ScopeSet::Only(shown) = basis.shown_scopes() else {
             return Ok(());
         };
-        let mut changes = Changes::new(&self.shared);
-        for &scope in scopes.intersection(&shown) {
-            publisher.staged.plan.hidden.insert(scope);
-            for item in basis.item_keys(scope, Dot::MIN..=Dot::MAX) {
-                changes.add(item?.1, Document::default())?;
-            }
-        }
-        publisher.merge(&changes.into_runs()?, Version::PENDING)?;
+        let runs = hide(&self.shared, &mut publisher.staged, &(scopes & &shown))?;
+        publisher.merge(&runs, Version::PENDING)?;
         publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)
     }
 

@@ -33,9 +33,23 @@ pub(crate) fn show_again(
     staged: &mut Staged,
     scopes: &BTreeSet<ScopeId>,
 ) -> Result<Vec<Run>> {
+    staged.plan.hidden.retain(|scope| !scopes.contains(scope));
+    revisit(shared, staged, scopes)
+}
+
+/// The reverse, for `scopes` that are shown.
+pub(crate) fn hide(
+    shared: &Shared,
+    staged: &mut Staged,
+    scopes: &BTreeSet<ScopeId>,
+) -> Result<Vec<Run>> {
+    staged.plan.hidden.extend(scopes);
+    revisit(shared, staged, scopes)
+}
+
+fn revisit(shared: &Shared, staged: &Staged, scopes: &BTreeSet<ScopeId>) -> Result<Vec<Run>> {
     let mut changes = Changes::new(shared);
     for &scope in scopes {
-        staged.plan.hidden.remove(&scope);
         for item in staged.basis.item_keys(scope, Dot::MIN..=Dot::MAX) {
             changes.add(item?.1, Document::default())?;
         }

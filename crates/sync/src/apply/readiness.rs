@@ -522,11 +522,7 @@ impl<'a> Join<'a> {
     /// Whether `dependency` is covered, but for what is released. A release counts only if it is applied or in
     /// the group, so that it is never visible later than what it lets through.
     fn meets(&mut self, dependency: &Dependency) -> Result<bool> {
-        let is_hidden = self
-            .view
-            .snapshot
-            .hidden_scopes()
-            .contains(&dependency.scope);
+        let is_hidden = self.view.hidden_scopes.contains(&dependency.scope);
         let offers_it = |it: &&Transfer| it.offers(dependency.scope);
         let stays_hidden = is_hidden && !self.transfers.iter().any(offers_it);
         if stays_hidden || self.covers(dependency)? {

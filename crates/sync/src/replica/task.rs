@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use siding_store::{DotSet, ScopeId, ScopeSet};
 
-use crate::apply::merge::{find_forbidden, find_late_change, merge};
+use crate::apply::merge::{Gain, find_forbidden, find_late_change, merge};
 use crate::apply::scheduler::{ApplyTurn, total_size};
 use crate::error::{Error, Result};
 use crate::reconcile::takeovers::ScopeDrop;
@@ -22,7 +22,7 @@ pub(super) enum Work {
     Merge {
         /// Empty once the inbox has them back.
         claimed: Vec<(Transfer, Payload)>,
-        gained: Option<ScopeSet>,
+        gained: Option<Gain>,
     },
     DropScopes(Box<ScopeDrop>),
     HideScopes(BTreeSet<ScopeId>),
@@ -87,7 +87,7 @@ impl Drop for ApplyTask {
 fn apply(
     replica: &Replica,
     claimed: &mut Vec<(Transfer, Payload)>,
-    gained: Option<ScopeSet>,
+    gained: Option<Gain>,
 ) -> Result<()> {
     let Replica { store, inbox, .. } = replica;
     let transfers = Vec::from_iter(claimed.iter().map(|(transfer, _)| transfer));

@@ -95,11 +95,11 @@ impl Permissions {
             .intersection(&ours.write)
             .intersection(&theirs.write);
         let peer_may_go_back = authority.may_go_back(peer);
-        let keep = if is_peer_trusted {
-            ours.read.clone()
-        } else {
-            ours.read.union(&ScopeSet::Only(hidden.clone()))
-        };
+        let outgoing = ScopeSet::Only(replica.outgoing_scopes(&snapshot));
+        let mut keep = ours.read.union(&outgoing);
+        if !is_peer_trusted {
+            keep = keep.union(&ScopeSet::Only(hidden.clone()));
+        }
         let may_hand_over =
             !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
         ours.read = new_scopes_first(&snapshot, ours.read, &theirs.read)?;
@@ -761,8 +761,7 @@ impl Round {
             return;
         };
         let snapshot = replica.store.snapshot();
-        let is_salvaged =
-            || snapshot.replacement().is_ok_and(|it| it != 0) && !replica.store.needs_salvage();
+        let is_salvaged = || replica.reassignment.may_be_torn() && !replica.store.needs_salvage();
         if is_within(snapshot.holdings(), &permissions.reads)
             || !(self.receiver.is_holding_back() || is_salvaged())
         {
@@ -772,9 +771,10 @@ impl Round {
             return;
         };
         let is_handing_over = self.is_handing_over() && !sender.is_held_back;
+        let outgoing = replica.outgoing_scopes(&snapshot);
         lost.retain(|scope| {
             let will_go = is_handing_over && sender.scopes.contains(*scope);
-            !permissions.reads.contains(*scope) && !will_go
+            !permissions.reads.contains(*scope) && !will_go && !outgoing.contains(scope)
         });
         replica.hide_scopes(lost);
     }

@@ -250,6 +250,7 @@ impl Inbox {
             transfers: self.transfers.clone(),
             borders: store.borders(),
             shown_scopes: snapshot.shown_scopes(),
+            hidden_scopes: snapshot.hidden_scopes().clone(),
             snapshot,
             epoch: self.epoch,
             positions: self.positions.1.clone(),

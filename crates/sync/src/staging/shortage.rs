@@ -122,6 +122,16 @@ impl Shortages {
         Some(shortages.get(peer)?.wait.as_ref()?.error.clone())
     }
 
+    /// Whether some peer's batch has not fitted, and none of its later ones has.
+    pub(crate) fn lacks_room(&self) -> bool {
+        !self.0.lock().is_empty()
+    }
+
+    /// Lets every peer send again at once.
+    pub(crate) fn forget(&self) {
+        self.0.lock().clear();
+    }
+
     /// Throws `batches` away, and takes nothing more from their peers until there is room.
     pub(crate) fn wait_for_room(
         &self,

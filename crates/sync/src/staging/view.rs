@@ -3,11 +3,11 @@
 //! Whoever compares transfers with the store does so on a view, since reading a head can wait for
 //! the disk, and every session needs the inbox's lock.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use siding_store::{BorderView, ScopeSet, Seq, Snapshot};
+use siding_store::{BorderView, ScopeId, ScopeSet, Seq, Snapshot, without_hidden};
 
 use crate::error::Result;
 use crate::proto::manifest::{Cursor, Lane};
@@ -25,6 +25,7 @@ pub(super) type PositionCache = Arc<Mutex<HashMap<Lane, Seq>>>;
 
 /// A transfer that was applied before this moment is in `snapshot`. Any other that had begun and
 /// was not lost is in `transfers`.
+#[derive(Clone)]
 pub(crate) struct InboxView {
     pub transfers: Transfers,
     pub called_off: CalledOff,
@@ -32,12 +33,21 @@ pub(crate) struct InboxView {
     pub borders: BorderView,
     /// Those of `snapshot`.
     pub shown_scopes: ScopeSet,
+    pub hidden_scopes: BTreeSet<ScopeId>,
     /// See [`Inbox::epoch`](super::inbox::Inbox::epoch).
     pub epoch: u64,
     pub(super) positions: PositionCache,
 }
 
 impl InboxView {
+    /// The view as it would be with `scopes` hidden.
+    pub(crate) fn hiding(&self, scopes: &BTreeSet<ScopeId>) -> Self {
+        let mut view = self.clone();
+        view.shown_scopes = without_hidden(&self.shown_scopes, scopes).into_owned();
+        view.hidden_scopes.extend(scopes);
+        view
+    }
+
     /// How far the snapshot covers a lane.
     pub(crate) fn applied(&self, lane: Lane) -> Result<Seq> {
         let mut cache = self.positions.lock();

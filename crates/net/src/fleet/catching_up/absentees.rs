@@ -148,6 +148,17 @@ impl Node {
         supplied
     }
 
+    /// Whether some peer knew this node before its restore, and so may know who joined after the backup. One that has joined
+    /// since the restore knows no more than this node does.
+    fn has_witness(&self) -> bool {
+        let joined_before = |(node, _): &(NodeId, ScopeSet)| {
+            let member = self.authority.member(*node);
+            *node != self.id && member.is_some_and(|it| it.joined_at < self.catch_up.restored_at)
+        };
+        self.catch_up.is_restored.load(Ordering::Acquire)
+            || self.authority.members().iter().any(joined_before)
+    }
+
     /// Names the members that hold a scope of this node's beyond what is `supplied`, if there are any to wait for.
     pub(super) fn wait_for_absentees(&self, supplied: &Supplied) -> Option<String> {
         if self.catch_up.skips_absent_peers.load(Ordering::Acquire) {
@@ -174,9 +185,8 @@ impl Node {
         holders.sort_by_key(|it| !it.role().is_depot());
         let names = listed(holders.iter().map(|it| &it.name)).or_else(|| {
             let is_founder = own.inviter == self.id;
-            let may_have_members =
-                is_founder && self.listens && self.membership.roster().has_only_invites();
-            may_have_members.then(|| "any that have used its invites".to_owned())
+            let may_have_members = is_founder && self.listens && !self.has_witness();
+            may_have_members.then(|| "any that joined after the backup".to_owned())
         })?;
         let is_full = self.connections().iter().any(|it| it.status().out_of_room);
         let obstacle = if is_full {

@@ -1,0 +1,52 @@
+"""What is left of a deleted value in a node's files."""
+import time
+
+from rig import by_hand, case, expected_failure, skewed
+from steps_visits import VISITS, load
+
+
+DAY = 86400
+
+
+SECRET = "Zq7-Wilma-Quoxley-4417-xW"
+
+
+def files_with_secret(node):
+    return [path.name for path in node.dir.rglob("*") if path.is_file() and SECRET.encode() in path.read_bytes()]
+
+
+def erases(f):
+    depot, tablet = f.pair(*VISITS, load(1, 100000), f"INSERT INTO visits VALUES (0, '1', '{SECRET}')")
+    f.require(files_with_secret(tablet), "set-up: the value cannot be seen in the files")
+    depot.rows("DELETE FROM visits WHERE id = 0")
+    for days in 0, 400:
+        for node in depot, tablet:
+            node.stop()
+            node.flags, node.env = ["--history-days", "0"], skewed(days * DAY)
+            node.start()
+        for _ in range(3):
+            tablet.rows("UPDATE visits SET note = md5(note) WHERE id < 50")
+            f.sync()
+            time.sleep(8)
+    tablet.rows("VACUUM FULL")
+    return depot, tablet
+
+
+@by_hand("it waits for a minute")
+@expected_failure
+@case("hole", "PEER-2")
+def deleted_value_stays_in_the_files(f):
+    """There is no history, the tombstone has gone, and 400 days have passed. No command rewrites the files."""
+    _, tablet = erases(f)
+    tablet.stop()
+    f.expect(not (found := files_with_secret(tablet)), f"erased: it is in {found}")
+
+
+@by_hand("it waits for a minute")
+@case("held")
+def deleted_value_does_not_reach_a_new_tablet(f):
+    depot, _ = erases(f)
+    new = f.add("new", [depot], (1,))
+    f.sync(new)
+    new.stop()
+    f.expect(not (found := files_with_secret(new)), f"erased: it is in {found}")
