@@ -6,16 +6,16 @@ use siding_crdt::{Document, Dot, RowKey, ScopeId, ScopeSet, Version, WriterId};
 use siding_disk::{Error, Result};
 
 use crate::gc::forget::{TO_HIDE, dropped_head_key, own_write_key};
+use crate::input::changes::Changes;
+use crate::input::terms::Terms;
 use crate::keys::{self, Sink};
 use crate::read::snapshot::Snapshot;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::size::Size;
 use crate::store::Store;
 use crate::upgrade::Locals;
-use crate::write::changes::Changes;
-use crate::write::hidden::hide;
 use crate::write::merge::Publisher;
-use crate::write::terms::Terms;
+use crate::write::revisits::hide;
 
 impl Store {
     /// Has queries see these scopes as given up, in one step. Their items, heads and large values stay, to be handed over.
@@ -24,7 +24,7 @@ impl Store {
     /// scopes, so nothing is forwarded to or from them, and one is shown again only by a merge that [catches it up](crate::Publication::shown_again).
     /// A node that holds everything hides nothing.
     pub fn hide_scopes(&self, scopes: &BTreeSet<ScopeId>) -> Result<()> {
-        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        let mut publisher = Publisher::begin(&self.pipeline, Size::Large);
         let basis = publisher.staged.basis.clone();
         let ScopeSet::Only(shown) = basis.shown_scopes() else {
             return Ok(());
@@ -65,7 +65,7 @@ impl Store {
     /// now, nothing is dropped and the error is [`Error::ScopeChanged`].
     pub fn drop_scopes(&self, keep: &ScopeSet, delivered: &Snapshot) -> Result<()> {
         self.close_trails(keep)?;
-        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        let mut publisher = Publisher::begin(&self.pipeline, Size::Large);
         let basis = publisher.staged.basis.clone();
         let mut changes = Changes::new(&self.shared);
         for scope in basis
@@ -127,7 +127,7 @@ impl Store {
         let mut changes = Changes::new(&self.shared);
         rows.iter()
             .try_for_each(|key| changes.add(*key, Document::default()))?;
-        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        let mut publisher = Publisher::begin(&self.pipeline, Size::Large);
         publisher.staged.plan.lost = rows;
         publisher.merge(&changes.into_runs()?, Version::PENDING)?;
         publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)
