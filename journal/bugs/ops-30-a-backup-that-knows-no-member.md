@@ -6,7 +6,9 @@
 
 **Cause.** A restored node waits for the members that its roster names, and this roster names none.
 
-**Not fixed.** That backup is the same as one of a node that has always been alone. To wait would leave every such node refusing logins after a restore, or a move to another disk, until an operator told it to go on.
-A backup that is made after the first invite does not have the fault ([TOOLS-408](tools-408-a-backup-with-only-invites.md)).
+**Fixed** by a rule in place of a guess from the roster's size, which [TOOLS-408](tools-408-a-backup-with-only-invites.md) had added and which a revoked node or a newcomer fooled (TOOLS-437).
+A restored founder that listens waits for a peer that knew it: one that remembers a later run, or that joined before the restore. The time of the restore is stored, since a trial of the rule forgot it at a restart.
 
-**Test.** `--case OPS-30` is expected to fail.
+That backup is the same as one of a node that has always been alone, which was the reason to leave it. Such a node now needs `siding skip-absent-peers` if it listens. A wrong answer is worse than a wait that says what to do.
+
+**Test.** `--case OPS-30` and `--case TOOLS-437`.
