@@ -13,7 +13,9 @@ downloaded. It then said that there were no open defects, and its status said "r
 | The same, but hide only once the new copy is staged. | The tablet is empty for as long as the merge takes. And "staged" does not mean that it can be applied. |
 | **Judge the new copy as if the old scopes were hidden, and hide them in its merge.** | Chosen. No snapshot has neither, and none shows a transaction in part. |
 
-The store needed little: a merge could already show a hidden scope again, and hiding is the reverse.
+A merge could already show a hidden scope again, so hiding one looked like its plain reverse. That guess was wrong. The simulation's seed 15508 showed a row without the tablet's own write: the row had moved from the old scope to the new,
+and the records of moves took a node that shows two scopes "before or after" a change to have forwarded between them. Such a merge now vouches for nothing, and is called off if that leaves a doubt.
+The old scopes are then hidden first, so the tablet is empty for one merge and perhaps a round trip, with its warning. Announcing the hand-over while the copy is on its way would close most of that gap, and was not built.
 
 ## What else it took
 

@@ -39,6 +39,7 @@ use crate::gc::collector::{Collection, Collector};
 use crate::proto::chunk::MAX_ITEMS;
 use crate::quota::Quotas;
 use crate::reconcile::hand_over::Bookmark;
+use crate::reconcile::sets::is_within;
 use crate::reconcile::sets::position;
 use crate::reconcile::takeovers::{ScopeDrop, Takeovers};
 use crate::replica::packer::Packer;
@@ -53,6 +54,7 @@ use crate::staging::recovery::recover_inbox;
 use crate::staging::refusal::Refusal;
 use crate::staging::retained::Retention;
 use crate::staging::shortage::{Shortages, Unfitting};
+use crate::staging::transfer::Blocker;
 use crate::staging::transfer::{Transfer, TransferId, TransferState};
 use crate::staging::view::InboxView;
 
@@ -390,8 +392,7 @@ impl Replica {
 
         if is_first {
             self.inbox.lock().mark_changed();
-            (self.wake)();
-            return Ok(None);
+            return self.next_work(schedule, now);
         }
         if ready.scopes == *judge.held_scopes() && !outgoing.is_empty() {
             let without_outgoing = view.hiding(&outgoing);
@@ -399,6 +400,13 @@ impl Replica {
             let group = judge.largest_gaining_group()?;
             if group.scopes != *judge.held_scopes() {
                 return Ok(self.swap_scopes(schedule, group, outgoing));
+            }
+            let is_doubted_copy = |it: &Transfer| {
+                !is_within(&it.scopes, &view.shown_scopes)
+                    && matches!(group.left_out.get(&it.id), Some(Blocker::Move(_)))
+            };
+            if view.transfers.iter().any(is_doubted_copy) {
+                self.give_way(schedule);
             }
         }
 

@@ -2,18 +2,21 @@
 //!
 //! Peers send it nothing more of such an *outgoing* scope, so what depends on later work there is held back. The first copy of a
 //! new scope usually does. That copy is therefore judged as if the outgoing scopes were hidden, and its merge hides them.
+//!
+//! Rows that have moved from an outgoing scope to a new one may lack this node's writes. Only hiding the scope has a depot say
+//! whether they do (`store/src/moves/borders.rs`). So the outgoing scopes then *give way*: they are hidden just before that merge.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use siding_store::{NodeRole, ScopeId, ScopeSet, Snapshot, Store};
 
-use crate::replica::Replica;
+use crate::replica::{Replica, Schedule};
 
 pub(crate) struct Reassignment {
     /// A salvage brings lost scopes back older than the rest, so that queries would see transactions in part.
     may_be_torn: AtomicBool,
-    /// Whether the disk has proved too small for both the old scopes and the new.
+    /// Whether the old scopes must go before the new ones can be merged.
     gives_way: AtomicBool,
 }
 
@@ -61,6 +64,14 @@ impl Replica {
             self.shortages.forget();
             (self.wake)();
         }
+    }
+
+    /// Has the outgoing scopes hidden next.
+    pub(super) fn give_way(&self, schedule: &mut Schedule) {
+        let outgoing = self.outgoing_scopes(&self.store.snapshot());
+        self.reassignment.gives_way.store(true, Ordering::Relaxed);
+        schedule.to_hide.extend(outgoing);
+        (self.wake)();
     }
 
     fn replaced_scopes(&self, snapshot: &Snapshot) -> BTreeSet<ScopeId> {

@@ -5,6 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Instant;
 
+use siding_store::Error::{BringsDoubt, FetchesRow};
 use siding_store::{DotSet, ScopeId, ScopeSet};
 
 use crate::apply::merge::{Gain, find_forbidden, find_late_change, merge};
@@ -114,6 +115,7 @@ fn apply(
         return Err(error);
     }
 
+    let is_swap = gained.as_ref().is_some_and(|it| !it.hides.is_empty());
     let last_merge = store.snapshot().last_merge();
     let clear_cache = || replica.forget_encoded_rows();
     let may_withdraw = transfers.iter().any(|it| it.requirements.may_withdraw);
@@ -132,7 +134,10 @@ fn apply(
         replica.shortages.abandon_merge(inbox, store, group, error);
         return Ok(());
     }
-    if let Err(Error::Store(siding_store::Error::FetchesRow(fetch))) = &merged {
+    if is_swap && let Err(Error::Store(FetchesRow(_) | BringsDoubt)) = &merged {
+        replica.give_way(&mut replica.schedule.lock());
+    }
+    if let Err(Error::Store(FetchesRow(fetch))) = &merged {
         let group = claimed.iter().map(|(transfer, _)| transfer);
         let mut inbox = inbox.lock();
         inbox.called_off.add(group, last_merge, (**fetch).into());
@@ -143,7 +148,7 @@ fn apply(
         inbox.stop_applying(std::mem::take(claimed), |_| None);
         return Ok(());
     }
-    if matches!(merged, Err(Error::Store(siding_store::Error::BringsDoubt))) {
+    if matches!(merged, Err(Error::Store(BringsDoubt))) {
         inbox
             .lock()
             .stop_applying(std::mem::take(claimed), |_| None);

@@ -74,7 +74,13 @@ impl Change<'_> {
     pub(crate) fn records(&self, mut findings: Findings) -> Result<Records> {
         let shown_before = self.now.shown_scopes();
         let are_scopes_new = shown_before != *self.shown;
-        let known = shown_before.union(self.shown);
+        // A merge that both gains and hides scopes has forwarded nothing between the two, and so must vouch for neither.
+        let is_swap = !shown_before.includes(self.shown) && !self.shown.includes(&shown_before);
+        let known = if is_swap {
+            self.shown.clone()
+        } else {
+            shown_before.union(self.shown)
+        };
         let mut arrivals = findings.arrivals.0.values();
         if findings.is_clients && arrivals.any(|it| it.is_fetched(&known)) {
             return Err(Error::RowHasLeft);
@@ -145,6 +151,14 @@ impl Change<'_> {
                     clerk.hand_over(scope, &mut previews)?;
                 }
             }
+        }
+        let has_doubts = |it: &Preview| {
+            !it.border
+                .doubts(self.shown, Some(self.origin.node))
+                .is_empty()
+        };
+        if is_swap && previews.values().any(has_doubts) {
+            return Err(Error::BringsDoubt);
         }
         for preview in previews.into_values() {
             clerk.keep(preview)?;
