@@ -61,6 +61,7 @@ def restored_depot_waits_for_each_scope_until_it_is_told_to_go_on(f):
 def restored_fleet_of_one_never_waits(f):
     depot = founder(f, *DEFECTS)
     back_up(f, depot)
+    depot.sync_port = None  # One that listens may have members which its backup does not know (OPS-30).
     f.require(until(restore(f, depot, wait=False).usable, 30), "answers: it waits")
 
 
