@@ -41,3 +41,5 @@ A mistake there drops a late write unlisted, as two earlier forms of this fix di
 **How it ended.** A depot keeps the erased updates of the rows that it collects ([the rule](../salvaged-heads.md)), and the open test passes unchanged. The update is listed as before once no depot has the record, which lasts a year.
 
 **The rest, reproduced** by a model-run test on real nodes. The record is in no backup. `restored_depot_lists_a_settled_value_that_it_deleted` is expected to fail, and passes without the restore. To put the records into backups might close this, PROM-70 and SYNC-600 for a backup from after the collection. That was not tried.
+
+**Fixed in 0.6.0.** A backup has the records ([the rule](../own-records.md)), and the case passes.

@@ -17,3 +17,12 @@ gives the same rows for both. If it keeps both rows it revives one, and if it dr
 
 **What would only make it rarer.** A second copy of the log, or a parity of its records, would save this case's one spoilt record. A mirror doubles what each commit writes, and a parity fails for a sector with several records.
 Neither helps once the delete is in a table file, or if both copies lie on the bad part of one disk. They were weighed, and not built. A second node is that copy, and a peer that has the delete removes the row.
+
+**A second look, for 0.6.0.** We tried to refute the argument, and it stands.
+
+- *Other traces of the delete.* The history, the items, the index entries and the fingerprints are in the same write, so they go with it. A later write changes the fingerprints only by its own rows, since they are stored as sums.
+- *Have each write name the rows of the one before.* That is the mirror again, for one record's distance. The next record is usually in the same sector.
+- *Ask the client.* It has been told that the delete is done, and need not remember it.
+
+With any number of copies on one node, damage to all of them leaves the two runs alike. It is now stated in docs/guarantees.md, and the case asserts what does happen:
+all but the lost transaction is there, every node lists the loss, and a second delete holds.

@@ -13,3 +13,6 @@ Such a row can list too much, as `crdt/src/marks.rs` says.
 **Test.** `a_late_parcel_lists_its_value_only_if_that_was_not_replaced_before_marks_were_dropped`, which fails without the fix.
 
 **The rest, reproduced** by a model-run test on real nodes. It takes a depot that is away for a month with the parcel, and no other fault. `late_parcel_lists_a_replaced_value_of_a_moved_row` is expected to fail, and passes if the row never moved. No fix was tried.
+
+**Fixed in 0.6.0.** Since SYNC-321 an edit says which scope it was written in. So a moved row's reissued edit is judged by its author's head too, if it lies in that scope.
+The test of the first fix now also runs with a row that has moved, and the case passes.

@@ -18,3 +18,5 @@ it now first announces the key from them (`epitaph_from_old_cells` in `store/src
 The fault run's excuse stays, since a restored depot has no such records.
 
 **The rest, reproduced** by a model-run test on real nodes. `restored_depot_lists_a_beaten_update_as_late` is expected to fail. The value is listed, under the wrong kind.
+
+**Fixed in 0.6.0.** A backup has the records ([the rule](../own-records.md)), and the case passes.

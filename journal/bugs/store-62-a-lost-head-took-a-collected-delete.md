@@ -12,3 +12,8 @@ since a third node may have the row. The node first waits for a copy that covers
 
 **Cost.** That listing is false if every such row was in the copy, or if another node has the delete.
 `a_collected_delete_whose_head_is_lost_is_not_listed_if_the_copy_has_its_row` is the expected failure for that.
+
+**Fixed in 0.6.0.** The note of collected places now says which of its places were plain deletes. If the copy covers every other place that the note has in the scope, it has had each of those rows.
+The salvage then deletes anew whichever are alive, so the lost deletes are not listed. The note does not pair a delete with its root, which would take a key for each row, so one root that the copy lacks lists them all.
+Only a client's delete of a row that never moved counts: a lost dismissal is not repeated by deleting anew. The expected failure passes.
+`a_salvage_that_lists_nothing_has_lost_no_insert_and_no_collected_delete` checks the rule on random work.

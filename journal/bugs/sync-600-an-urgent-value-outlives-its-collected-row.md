@@ -16,3 +16,5 @@ Unless a full depot had a record of the row's last writes, the value was listed 
 **What is left.** The rule goes by times. It can miss a row whose inserter's clock was ahead of the author's, and a backlog on an old disk of a node that has answered the roll call. The depot's record of last writes is then the only guard.
 
 **The rest, reproduced** by a model-run test on real nodes. We expected it to need a fast clock, but it does not: since [FLAKY-1](flaky-1-a-revoked-tablet-stopped-collection.md) a revoked author's backlog keeps no tombstone. So a revocation, a restore of the depot and a new invite are enough. `restored_depot_lists_an_urgent_value_that_it_deleted` is expected to fail, and passes without the restore. No fix was tried.
+
+**Fixed in 0.6.0.** A backup has the records ([the rule](../own-records.md)), and the case passes.

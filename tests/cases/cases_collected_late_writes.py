@@ -1,7 +1,9 @@
 """What is listed when a write comes after its row has been collected, or has dropped its marks."""
+import random
+
 from cases_lost_updates import ITEMS, clutter, tidied_until
 from cases_lost_updates import DEFECTS as BUSY_DEFECTS
-from rig import LAN, answer, by_hand, case, expected_failure, until
+from rig import LAN, answer, by_hand, case, until
 from steps_backlogs import CRAWLING, URGENT
 from steps_expiry import PROMPT, collected, days_later
 from steps_strict import commit_unconfirmed
@@ -38,7 +40,6 @@ def collect(f, depot, is_restored):
         restore(f, depot)
 
 
-@expected_failure
 @case("wrong", "PROM-70")
 def restored_depot_lists_a_beaten_update_as_late(f):
     """The steps of `beaten_update_of_a_collected_row_is_listed`, and a restore from a backup that has every commit."""
@@ -50,6 +51,27 @@ def restored_depot_lists_a_beaten_update_as_late(f):
     collect(f, depot, is_restored=True)
     rejoin(f, depot, tablet)
     f.expect(until(lambda: answer(depot, ENTRIES) == [("lost update", "cracked")], 3), f"exact: {answer(depot, ENTRIES)}")
+
+
+@case("wrong", "PROM-70")
+def restores_change_nothing_in_how_late_writes_are_listed(f):
+    """Random rows are updated on both sides, deleted and collected. The depot is restored after random rounds of that, and the last."""
+    draw = random.Random(f.opts.seed)
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects SELECT i, 1, 'open' FROM generate_series(1, 30) i", flags=PROMPT)
+    rows = draw.sample(range(1, 31), 30)
+    late, beaten = set(draw.sample(rows, 20)), set(draw.sample(rows, 15))
+    tablet.cut()
+    for row in late:
+        tablet.rows("UPDATE defects SET note = 'late ' || id WHERE id = %s", [row])
+    tablet.stop()
+    depot.rows("SELECT siding.revoke('tablet')")
+    for part in rows[:10], rows[10:20], rows[20:]:
+        depot.rows("UPDATE defects SET note = 'mended' WHERE id = ANY(%s)", [[row for row in part if row in beaten]])
+        depot.rows("DELETE FROM defects WHERE id = ANY(%s)", [part])
+        collect(f, depot, is_restored=rows[-1] in part or draw.random() < 0.5)
+    rejoin(f, depot, tablet)
+    expected = sorted(("lost update" if row in beaten else "update_delete", f"late {row}") for row in late)
+    f.expect(until(lambda: sorted(answer(depot, ENTRIES)) == expected, 10), f"exact: {answer(depot, ENTRIES)}, and not {expected}")
 
 
 def delete_a_settled_value(f, is_restored):
@@ -70,7 +92,6 @@ def delete_a_settled_value(f, is_restored):
     lists_nothing(f, depot)
 
 
-@expected_failure
 @case("wrong", "KNOWN-6")
 def restored_depot_lists_a_settled_value_that_it_deleted(f):
     delete_a_settled_value(f, is_restored=True)
@@ -99,7 +120,6 @@ def delete_an_urgent_value(f, is_restored):
 
 
 @by_hand(SLOW)
-@expected_failure
 @case("wrong", "SYNC-600")
 def restored_depot_lists_an_urgent_value_that_it_deleted(f):
     delete_an_urgent_value(f, is_restored=True)
@@ -186,7 +206,6 @@ def deliver_a_parcel_a_month_late(f, has_moved):
 
 
 @by_hand(SLOW)
-@expected_failure
 @case("wrong", "PROM-310")
 def late_parcel_lists_a_replaced_value_of_a_moved_row(f):
     deliver_a_parcel_a_month_late(f, has_moved=True)

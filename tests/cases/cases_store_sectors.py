@@ -3,7 +3,7 @@ import hashlib
 import subprocess
 import time
 
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_disk import spoil_sector
 from steps_store import READINGS, comes_back, flip, insert, log, records, salvage, tables
 
@@ -123,13 +123,18 @@ def salvage_ignores_the_sound_copy_of_a_last_delete(f):
     f.require(False, "set-up: the delete was never the last write")
 
 
-@expected_failure
-@case("wrong", "LIMIT-15")
+@case("held", "LIMIT-15")
 def row_whose_only_delete_is_lost_reaches_a_new_tablet(f):
-    """No copy of the delete is left anywhere."""
+    """No copy of the delete is left anywhere, which is the limit in docs/guarantees.md. The loss is listed, and can be made good."""
     depot = f.add("depot")
     depot.run([*READINGS, insert(1, 10)])
     salvage_with_a_spoilt_delete(f, depot, [insert(i, i) for i in range(12, 20)])
     tablet = f.add("tablet", [depot], (1,))
     f.sync()
-    f.expect(not tablet.rows("SELECT FROM readings WHERE id = 1"), "stays-deleted: the tablet has the deleted row")
+    for node in depot, tablet:
+        ids = [row for row, in node.rows("SELECT id FROM readings ORDER BY id")]
+        f.expect(ids == [*range(1, 11), *range(12, 20)], f"whole: {node.name} has {ids}, and not all but the lost transaction")
+        f.expect(node.rows("SELECT FROM siding.conflicts WHERE kind = 'incomplete'"), f"listed: {node.name} lists no loss")
+    tablet.rows("DELETE FROM readings WHERE id = 1")
+    f.sync()
+    f.expect(not depot.rows("SELECT FROM readings WHERE id = 1"), "stays-deleted: the second delete has not reached the depot")

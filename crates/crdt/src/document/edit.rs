@@ -20,7 +20,7 @@ use std::num::NonZeroU16;
 
 use crate::bytes::{Reader, put_varint};
 use crate::document::Cell;
-use crate::ids::{ScopeId, WriterId};
+use crate::ids::{RowId, ScopeId, WriterId};
 
 /// What a cell with an [`Edit`] is. The numbers are stored and sent, and there is room up to 7.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -180,6 +180,12 @@ impl Cell {
     pub fn is_form_of(&self, other: &Self) -> bool {
         let range = |cell: &Self| cell.edit.map(|it| (it.author, it.first, it.last));
         self.column == other.column && range(self) == range(other)
+    }
+
+    /// Whether it is an edit of `row` that was written in `scope`, as far as a [`ScopeTag`] tells.
+    pub fn was_edited_in(&self, row: RowId, scope: ScopeId) -> bool {
+        let tag = (!row.is_born_in(scope)).then(|| ScopeTag::of(scope));
+        self.edit.is_some_and(|edit| { edit.away_in } == tag)
     }
 
     /// Whether it is an edit that still has its value.

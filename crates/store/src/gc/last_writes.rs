@@ -10,7 +10,7 @@
 //! v | period | scope | 0: 4 | table | row        the last of a run of such rows, and the first: 16
 //! ```
 //!
-//! A record is in no fingerprint and no backup, and expires so that a table with steady deletes reaches a steady size.
+//! A record is in no fingerprint. It is in backups (`own_records.rs`), and expires so that a table with steady deletes reaches a steady size.
 //! Without it a late write is listed as unseen, which is the safe side.
 
 use siding_crdt::document::find;

@@ -118,7 +118,6 @@ fn collected_scopes(
 
 /// The transactions that edited the row in `scope`, and of which only copies have a value.
 fn copies_without_original(key: RowKey, row: &Document, scope: ScopeId) -> Vec<Version> {
-    let tag = (!key.row.is_born_in(scope)).then(|| ScopeTag::of(scope));
     // A cell with no place yet is this node's own, and a later transaction of its writer may have passed it at the gate.
     let is_original = |it: &Cell| {
         it.scope == scope && (it.place.writer == it.version.author || it.place == Dot::PENDING)
@@ -128,7 +127,7 @@ fn copies_without_original(key: RowKey, row: &Document, scope: ScopeId) -> Vec<V
         let is_of_it = |it: &&Cell| it.version.transaction() == copy.version.transaction();
         let has_original =
             (row.proven_cells().filter(is_of_it)).any(|it| it.is_change() && is_original(it));
-        if copy.edit.is_some_and(|edit| { edit.away_in } == tag) && !has_original {
+        if copy.was_edited_in(key.row, scope) && !has_original {
             versions.push(copy.version);
         }
     }

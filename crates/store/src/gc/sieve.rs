@@ -139,7 +139,7 @@ impl<'a> Sieve<'a> {
         if let Some(mark) = join_epitaphs(stored, change) {
             change.join_cell(mark);
         }
-        let has_had = |cell: &Cell| self.has_had_edit([stored, change], cell);
+        let has_had = |cell: &Cell| self.has_had_edit(key, [stored, change], cell);
         for erasure in marks::erasures_of_replaced(stored, change, has_had)? {
             change.join_cell(erasure);
         }
@@ -237,12 +237,14 @@ impl<'a> Sieve<'a> {
     }
 
     /// The same for an edit of a row that has these `parts`. A reissued one has a new dot, however long ago its original came.
-    fn has_had_edit(&mut self, parts: [&Document; 2], cell: &Cell) -> Result<bool> {
+    fn has_had_edit(&mut self, key: RowKey, parts: [&Document; 2], cell: &Cell) -> Result<bool> {
         if self.has_had(cell.scope, cell.place)? {
             return Ok(true);
         }
-        // The original of a moved row's edit may be in another scope.
-        if cell.place.writer > WriterId::LAST_REISSUER || parts.iter().any(|it| it.has_moved()) {
+        // A forwarder can have an id like a reissuer's, and the original of its copy is in another scope.
+        let may_be_forwarded =
+            parts.iter().any(|it| it.has_moved()) && !cell.was_edited_in(key.row, cell.scope);
+        if cell.place.writer > WriterId::LAST_REISSUER || may_be_forwarded {
             return Ok(false);
         }
         let lane @ (scope, author) = (cell.scope, cell.version.author);

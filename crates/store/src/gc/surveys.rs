@@ -1,9 +1,10 @@
 //! What the note of collected places (`rocks/collected_places.rs`) learns from a snapshot.
 
 use roaring::RoaringTreemap;
-use siding_crdt::{Document, Dot, ScopeId, WriterId};
+use siding_crdt::{ColumnId, Document, Dot, ScopeId, WriterId};
 use siding_disk::Result;
 
+use crate::gc::last_writes::is_plainly_deleted;
 use crate::read::snapshot::Snapshot;
 use crate::rocks::collected_places::{CollectedPlaces, Survey};
 
@@ -15,6 +16,7 @@ impl CollectedPlaces {
         scope: ScopeId,
         tombstone: &Document,
     ) -> Result<()> {
+        let plain_delete = place_of_plain_delete(scope, tombstone);
         for cell in tombstone.all_cells_in(scope) {
             let Dot { writer, position } = cell.place;
             // It is the place of no one row.
@@ -27,6 +29,9 @@ impl CollectedPlaces {
                 entry.horizon_before = head.map_or(0, |head| head.horizon.position);
             }
             entry.positions.insert(position);
+            if plain_delete == Some(cell.place) {
+                entry.plain_deletes.insert(position);
+            }
         }
         Ok(())
     }
@@ -55,4 +60,12 @@ impl CollectedPlaces {
         }
         Ok(())
     }
+}
+
+/// The place of a client's delete of a row that has never moved, unless its insert is there too.
+fn place_of_plain_delete(scope: ScopeId, tombstone: &Document) -> Option<Dot> {
+    let root = tombstone.cell_in(scope, ColumnId::LOCATION)?.place;
+    let delete = tombstone.cell_in(scope, ColumnId::DELETED)?.place;
+    let is_plain = is_plainly_deleted(tombstone) && !tombstone.has_moved();
+    (is_plain && root.position > 0 && root != delete).then_some(delete)
 }

@@ -9,41 +9,32 @@ use crate::history::page::read_entries;
 use crate::history::{PAGE, PAGES, Step, blob_key, damaged};
 use crate::keys::Sink;
 use crate::read::snapshot::{Cursor, Snapshot};
-use crate::rocks::engine::{Engine, Writes};
-
-const WRITE_BYTES: usize = 4 << 20;
 
 impl Snapshot {
-    /// The keys and values that a [`HistoryLoader`] makes the history from.
+    /// The keys and values that the rest of the history is derived from.
     pub fn stored_history(&self) -> Cursor {
         self.scan_prefix(PAGES, 0)
     }
 }
 
 /// Writes steps and their pages, and derives the other keys from them. The index is made anew later.
-pub struct HistoryLoader<'a> {
-    engine: &'a Engine,
+pub(crate) struct HistoryLoader<'a> {
     /// The counter of numbers and positions, if a store has the database open.
     numbers: Option<&'a AtomicU64>,
-    writes: Writes,
-    bytes: usize,
     /// The last step, and how many of its pages have come.
     step: Option<(Step, u32)>,
 }
 
 impl<'a> HistoryLoader<'a> {
-    pub(crate) fn new(engine: &'a Engine, numbers: Option<&'a AtomicU64>) -> Self {
+    pub(crate) fn new(numbers: Option<&'a AtomicU64>) -> Self {
         Self {
-            engine,
             numbers,
-            writes: Writes::default(),
-            bytes: 0,
             step: None,
         }
     }
 
     /// Takes the history's keys in their order. It passes over derived keys, and over pages whose step was lost to damage.
-    pub fn add(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+    pub(crate) fn add(&mut self, key: &[u8], value: &[u8], sink: &mut impl Sink) -> Result<()> {
         let Some(mut parts) = key.strip_prefix(PAGES).map(Reader) else {
             return Ok(());
         };
@@ -52,7 +43,7 @@ impl<'a> HistoryLoader<'a> {
             let step = Step::decode(value)?;
             let mut until_its_pages_come = step.clone();
             until_its_pages_come.contents.lacks_parts |= step.contents.pages > 0;
-            until_its_pages_come.write(&mut self.writes);
+            until_its_pages_come.write(sink);
             if let Some(numbers) = self.numbers {
                 numbers.fetch_max(step.position.saturating_add(1), Ordering::Relaxed);
             }
@@ -61,28 +52,16 @@ impl<'a> HistoryLoader<'a> {
             if parts.array() == Some([PAGE]) {
                 *pages += 1;
                 if *pages == step.contents.pages {
-                    step.write(&mut self.writes);
+                    step.write(sink);
                 }
                 for entry in read_entries(value) {
                     for id in entry?.blobs() {
-                        self.writes.put(&blob_key(&id, number), &[]);
+                        sink.put(&blob_key(&id, number), &[]);
                     }
                 }
             }
-            self.writes.put(key, value);
-        }
-        self.bytes += key.len() + value.len();
-        if self.bytes >= WRITE_BYTES {
-            self.flush()?;
+            sink.put(key, value);
         }
         Ok(())
-    }
-
-    /// Makes all that has been added durable.
-    pub fn flush(&mut self) -> Result<()> {
-        if std::mem::take(&mut self.bytes) == 0 {
-            return Ok(());
-        }
-        self.engine.write(std::mem::take(&mut self.writes))
     }
 }

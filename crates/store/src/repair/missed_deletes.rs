@@ -105,17 +105,21 @@ impl MissedDeletes {
     }
 
     /// Where there is no live set, deletes anew the rows of the copy that this node is known to have collected.
+    /// Returns the places of the deletes that these stand for, and whose loss therefore costs nothing.
     pub(crate) fn delete_again(
         &self,
         copy: &Snapshot,
         old_database: &DamagedDatabase,
         draft: &mut WriteSet,
-    ) -> Result<()> {
+    ) -> Result<DotSet> {
+        let mut repeated = DotSet::default();
         for (&scope, writers) in &self.behind {
             if self.live_sets.contains_key(&scope) {
                 continue;
             }
             let mut deleted = BTreeSet::new();
+            // A row that the copy has had is either deleted there already, or is deleted here. One in a hole is neither.
+            let mut ends_every_row = copy.holes(scope)?.is_empty();
             for item in copy.item_keys(scope, Dot::MIN..=Dot::MAX) {
                 let (place, key) = item?;
                 // Only users' rows are ever collected. The note can name another's place if a thief has put a tombstone there.
@@ -126,6 +130,7 @@ impl MissedDeletes {
                 }
                 let mut seen = copy.document(key)?;
                 if !seen.is_visible() || seen.scope() != Some(scope) {
+                    ends_every_row &= seen.is_deleted();
                     continue;
                 }
                 // What has been written to the row since it came back is listed as lost to the delete.
@@ -136,8 +141,16 @@ impl MissedDeletes {
                 });
                 draft.delete(key, &seen, &copy.schema().key_columns(key.table))?;
             }
+            if ends_every_row {
+                let covering = |writer| covered(copy, scope, writer);
+                repeated.insert_all(
+                    &old_database
+                        .collected
+                        .deletes_of_covered_rows(scope, covering)?,
+                );
+            }
         }
-        Ok(())
+        Ok(repeated)
     }
 }
 

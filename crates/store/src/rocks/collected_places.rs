@@ -5,8 +5,9 @@
 //!
 //! ```text
 //! rows/COLLECTED   | length: varint | number: varint | entry ... | checksum: 4 | ...
-//! entry            | scope: 8 | writer: 8 | horizon before: varint | unnamed up to: varint | positions: a Roaring bitmap | survey |
-//! survey           | 0 |   or   | 1 | head: varint | the positions that had items: a Roaring bitmap |
+//! entry            | scope: 8 | writer: 8 | horizon before: varint | unnamed up to: varint | positions: a Roaring bitmap |
+//!                  | flags: 1 | if flag 1, the survey | if flag 2, the positions of plain deletes: a Roaring bitmap |
+//! survey           | head: varint | the positions that had items: a Roaring bitmap |
 //! ```
 //!
 //! A place is noted just before its tombstone goes, so whatever the note names was deleted. It does not name the rows that a
@@ -37,6 +38,9 @@ use crate::rocks::log_files::read_around_bad_sectors;
 
 const FILES: [&str; 2] = ["COLLECTED", "SPARE-COLLECTED"];
 const UNSURVEYED: &str = "UNSURVEYED";
+const HAS_SURVEY: u8 = 1;
+/// The notes of 0.5.0 and before lack them.
+const HAS_PLAIN_DELETES: u8 = 2;
 /// The records are joined into one when they have added this much, and as much as the last such one took.
 const GROWTH_BYTES_MIN: u64 = 16 << 10;
 
@@ -50,6 +54,8 @@ pub(crate) struct Entry {
     /// Rows up to this position may have gone that `positions` does not name.
     unnamed_up_to: Seq,
     pub(crate) positions: RoaringTreemap,
+    /// Those of them that had a delete and nothing more, of a row that had never moved and whose root is noted too.
+    pub(crate) plain_deletes: RoaringTreemap,
     /// The latest.
     pub(crate) survey: Option<Survey>,
 }
@@ -67,12 +73,33 @@ impl Entry {
         named.max(self.horizon_before).max(self.unnamed_up_to)
     }
 
+    fn read(bytes: &mut Reader<'_>) -> Option<Self> {
+        let mut entry = Self {
+            horizon_before: bytes.varint()?,
+            unnamed_up_to: bytes.varint()?,
+            positions: read_bitmap(bytes)?,
+            ..Self::default()
+        };
+        let [flags] = bytes.array()?;
+        if flags & HAS_SURVEY != 0 {
+            entry.survey = Some(Survey {
+                head: bytes.varint()?,
+                occupied: read_bitmap(bytes)?,
+            });
+        }
+        if flags & HAS_PLAIN_DELETES != 0 {
+            entry.plain_deletes = read_bitmap(bytes)?;
+        }
+        Some(entry)
+    }
+
     fn follow_with(&mut self, later: Self) {
         if later.horizon_before > self.horizon() {
             self.unnamed_up_to = later.horizon_before;
         }
         self.unnamed_up_to = self.unnamed_up_to.max(later.unnamed_up_to);
         self.positions |= later.positions;
+        self.plain_deletes |= later.plain_deletes;
         if later.survey.is_some() {
             self.survey = later.survey;
         }
@@ -149,21 +176,20 @@ impl CollectedPlaces {
         let number = entries.varint()?;
         while !entries.is_empty() {
             let lane = (ScopeId(entries.u64()?), WriterId(entries.u64()?));
-            let entry = Entry {
-                horizon_before: entries.varint()?,
-                unnamed_up_to: entries.varint()?,
-                positions: RoaringTreemap::deserialize_from(&mut entries.0).ok()?,
-                survey: match entries.array()? {
-                    [0] => None,
-                    _ => Some(Survey {
-                        head: entries.varint()?,
-                        occupied: RoaringTreemap::deserialize_from(&mut entries.0).ok()?,
-                    }),
-                },
-            };
+            let entry = Entry::read(&mut entries)?;
             self.0.entry(lane).or_default().follow_with(entry);
         }
         Some(number)
+    }
+
+    /// All of it, as one record.
+    pub(crate) fn encode(self) -> Vec<u8> {
+        self.into_record(0)
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut note = Self::default();
+        note.read_record(&mut Reader(bytes)).map(|_| note)
     }
 
     fn into_record(self, number: u64) -> Vec<u8> {
@@ -174,11 +200,12 @@ impl CollectedPlaces {
             put_varint(&mut entries, entry.horizon_before);
             put_varint(&mut entries, entry.unnamed_up_to);
             put_bitmap(&mut entries, entry.positions);
-            entries.push(entry.survey.is_some().into());
+            entries.push(HAS_PLAIN_DELETES | entry.survey.as_ref().map_or(0, |_| HAS_SURVEY));
             if let Some(survey) = entry.survey {
                 put_varint(&mut entries, survey.head);
                 put_bitmap(&mut entries, survey.occupied);
             }
+            put_bitmap(&mut entries, entry.plain_deletes);
         }
         put_sized(&mut record, &entries);
         record.extend(crc32c::crc32c(&entries).to_be_bytes());
@@ -212,6 +239,29 @@ impl CollectedPlaces {
     pub(crate) fn names(&self, document: &Document) -> bool {
         let mut places = document.places().into_iter();
         places.any(|(scope, place)| self.has(scope, place))
+    }
+
+    /// The places of the plain deletes in `scope`, if a copy that is `covering` so much of each lane has had all of their rows.
+    pub(crate) fn deletes_of_covered_rows(
+        &self,
+        scope: ScopeId,
+        covering: impl Fn(WriterId) -> Result<Seq>,
+    ) -> Result<DotSet> {
+        let mut deletes = DotSet::default();
+        for (&lane, entry) in self
+            .0
+            .range((scope, WriterId::MIN)..=(scope, WriterId::MAX))
+        {
+            let covered = covering(lane.1)?;
+            // Nothing says which root goes with which delete, so the copy must cover all that may be one.
+            if (&entry.positions - &entry.plain_deletes).max() > Some(covered) {
+                return Ok(DotSet::default());
+            }
+            for position in entry.plain_deletes.iter().filter(|it| *it > covered) {
+                deletes.insert(scope, Dot::new(lane.1, position));
+            }
+        }
+        Ok(deletes)
     }
 
     /// Takes out of `places` those that this names in `lane`, as far as the position `last`.
@@ -257,6 +307,10 @@ impl CollectedPlaces {
         let entry = self.0.get(&(scope, place.writer));
         entry.is_some_and(|entry| entry.positions.contains(place.position))
     }
+}
+
+fn read_bitmap(bytes: &mut Reader<'_>) -> Option<RoaringTreemap> {
+    RoaringTreemap::deserialize_from(&mut bytes.0).ok()
 }
 
 fn put_bitmap(bytes: &mut Vec<u8>, mut bitmap: RoaringTreemap) {

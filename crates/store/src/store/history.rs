@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use parking_lot::MutexGuard;
 use siding_disk::{Result, disk_size};
 
-use crate::history::copy::HistoryLoader;
 use crate::history::index::{Segment, segment_size};
 use crate::history::page::{Page, read_entries};
 use crate::history::pages::Pages;
@@ -267,11 +266,6 @@ impl<'a> Edits<'a> {
 }
 
 impl Store {
-    /// For a new store.
-    pub fn history_loader(&self) -> HistoryLoader<'_> {
-        HistoryLoader::new(&self.shared.engine, Some(&self.pipeline.history.numbers))
-    }
-
     /// Whether the history has all that the node applies, as a depot's does, and so can feed others.
     pub fn records_everything(&self) -> bool {
         self.pipeline

@@ -11,6 +11,7 @@ mod lost_updates;
 mod moves;
 mod node;
 mod outbox;
+mod own_records;
 mod packs;
 mod pages;
 mod publishing;

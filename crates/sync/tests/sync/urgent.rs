@@ -532,9 +532,16 @@ fn a_backlog_that_comes_after_marks_were_dropped_lists_no_urgent_value_that_was_
 
 #[test]
 fn a_late_parcel_lists_its_value_only_if_that_was_not_replaced_before_marks_were_dropped() {
-    for was_seen in [true, false] {
+    for (was_seen, has_moved) in [(true, false), (false, false), (true, true), (false, true)] {
         let (mut fleet, old) = crew();
         let key = old[0];
+        if has_moved {
+            relocate(&mut fleet, DEPOT, key, 'b');
+            relocate(&mut fleet, DEPOT, key, 'a');
+            for node in [TABLET, MATE, OTHER_DEPOT] {
+                fleet.sync(node, DEPOT);
+            }
+        }
         let new = fleet.commit_with(TABLET, |it, draft| {
             it.note(TABLET, draft, key, b"cracked");
             it.add(TABLET, draft, in_scope('a'), b"new")
