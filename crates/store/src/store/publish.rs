@@ -18,7 +18,7 @@ use crate::sort::run::Run;
 use crate::store::Store;
 use crate::store::upkeep::Upkeep;
 use crate::write::merge::Publisher;
-use crate::write::revisits::{apply_live_sets, rows_gone_to, show_again};
+use crate::write::revisits::{apply_live_sets, hide, rows_gone_to, show_again};
 
 /// A merge of this many rows puts compaction off.
 const BURST_ROWS: usize = 8192;
@@ -35,6 +35,7 @@ struct Incoming {
     extent: Extent,
     gained: Option<ScopeSet>,
     shown_again: BTreeSet<ScopeId>,
+    hides: BTreeSet<ScopeId>,
     live_sets: Vec<LiveSet>,
 }
 
@@ -47,10 +48,14 @@ impl Incoming {
             .collect()
     }
 
+    fn hides_the_same(&self) -> bool {
+        self.shown_again.is_empty() && self.hides.is_empty()
+    }
+
     /// Whether it may be fit for a group commit, as far as can be told without reading its rows here.
     fn seems_small(&self, small_rows: usize) -> bool {
         let only_adds_rows =
-            self.gained.is_none() && self.shown_again.is_empty() && self.live_sets.is_empty();
+            self.gained.is_none() && self.hides_the_same() && self.live_sets.is_empty();
         only_adds_rows && self.count <= small_rows && self.changes.iter().all(Changes::are_small)
     }
 }
@@ -127,12 +132,13 @@ impl Store {
         }
         let _under_way = shared.large_merges.read();
         let tables = incoming.tables();
+        let hides_the_same = incoming.hides_the_same();
         let mut runs = self.sort(incoming.changes, incoming.count)?;
         let _in_burst = (incoming.count >= BURST_ROWS).then(|| {
             let compaction = &shared.deferred_compaction;
             compaction.begin_merge(&shared.engine, incoming.count, shared.options.threads)
         });
-        let mut publisher = if incoming.shown_again.is_empty() {
+        let mut publisher = if hides_the_same {
             Publisher::begin_merge(&self.pipeline, tables)
         } else {
             Publisher::begin(&self.pipeline, Size::Large)
@@ -140,6 +146,7 @@ impl Store {
 
         let staged = &mut publisher.staged;
         runs.extend(show_again(shared, staged, &incoming.shown_again)?);
+        runs.extend(hide(shared, staged, &incoming.hides)?);
         runs.extend(apply_live_sets(shared, staged, incoming.live_sets)?);
         if let Some(gained) = &incoming.gained {
             staged.plan.holdings = staged.plan.holdings.union(gained);
@@ -187,6 +194,7 @@ impl Store {
             extent,
             gained: publication.gained,
             shown_again: publication.shown_again,
+            hides: publication.hides,
             live_sets: publication.live_sets,
         })
     }
