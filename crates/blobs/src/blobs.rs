@@ -90,6 +90,8 @@ pub struct Blobs {
     /// one may be kept for longer.
     pins: Mutex<HashMap<u64, usize>>,
     pin_hasher: RandomState,
+    /// The key of the blob that the collector is asking about. A pin takes it out, since the answer may then be out of date.
+    candidate: Mutex<Option<u64>>,
     /// Blobs whose files have their final names, in directories that are not yet synced.
     not_yet_durable: Mutex<HashSet<BlobId>>,
     /// The directories whose own names are known to be durable.
@@ -142,6 +144,7 @@ impl Blobs {
             scratch,
             pins: Mutex::default(),
             pin_hasher: RandomState::new(),
+            candidate: Mutex::default(),
             not_yet_durable: Mutex::default(),
             durable_directories: Mutex::default(),
             unsendable: Mutex::default(),
@@ -187,7 +190,9 @@ impl Blobs {
 
     /// Keeps the blob for as long as the result lives. Pin first, and then ask whether it is here.
     pub fn pin(self: &Arc<Self>, id: BlobId) -> BlobPin {
-        *self.pins.lock().entry(self.pin_key(&id)).or_default() += 1;
+        let key = self.pin_key(&id);
+        *self.pins.lock().entry(key).or_default() += 1;
+        self.candidate.lock().take_if(|it| *it == key);
         BlobPin {
             blobs: Arc::clone(self),
             id,
@@ -271,6 +276,25 @@ impl Blobs {
             fetcher.note_damage(*id);
         }
         Ok(self.recover(id)?.is_some())
+    }
+
+    /// Stores bytes that a client has brought for an attachment which a row refers to and this node lacks. They may be
+    /// the only copy, so they are kept and announced like those of a commit.
+    pub fn resupply(self: &Arc<Self>, id: BlobId, bytes: &[u8]) -> Result<()> {
+        let (_pin, staged) = (self.pin(id), self.stage(bytes)?);
+        if staged.reference(true).id(id.row) != id {
+            return Err(Error::Malformed(
+                "those are not the bytes of the attachment",
+            ));
+        }
+        self.put(&[(id.row, staged)])?;
+        self.keep(&[(id, Vec::new())])?;
+        self.announce(References {
+            ids: vec![id],
+            is_resupply: true,
+            ..References::default()
+        });
+        Ok(())
     }
 
     /// Whether anything has a pin on the blob.

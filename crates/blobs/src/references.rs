@@ -15,6 +15,8 @@ pub struct References {
     pub has_more: bool,
     /// For a commit, a number that its own is not below: see `Store::last_commit`.
     pub commit: Option<u64>,
+    /// Whether a client has brought their bytes anew, and has written no cell.
+    pub is_resupply: bool,
 }
 
 impl References {

@@ -1,6 +1,7 @@
 //! Drives [the exchange of large values](siding_sync::blobs): moves its frames, does its chores, and
 //! lets queries wait for it.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -156,7 +157,7 @@ async fn tend(node: Arc<Node>) {
     let woken = waker.clone();
     let exchange = node.replica.blobs();
     exchange.set_tender(Box::new(move || woken.notify_one()));
-    let mut has_failed = false;
+    let (mut has_failed, mut orphans_scopes) = (false, BTreeSet::new());
     loop {
         let turn = |node: &Arc<Node>| node.replica.blobs().tend(Instant::now());
         let outcome = node.blocking(turn).await;
@@ -166,6 +167,11 @@ async fn tend(node: Arc<Node>) {
             tracing::warn!(%error, hint = "it is tried again; check the disk", "could not look after the attachments");
         }
         has_failed = outcome.is_err();
+        let scopes = exchange.scopes_of_orphans();
+        if std::mem::replace(&mut orphans_scopes, scopes) != orphans_scopes {
+            // A tablet keeps tunnels to their holders.
+            node.wakers.reviewed.send_replace(());
+        }
         tokio::time::sleep(CHORE_PAUSE).await;
         match outcome.unwrap_or_else(|_| Some(Instant::now() + RETRY_INTERVAL)) {
             Some(due) => {

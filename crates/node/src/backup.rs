@@ -41,6 +41,7 @@ pub fn answer(
             if let Err(error) = siding_net::note_backed_up(store, &saved.snapshot, &has_blob) {
                 tracing::warn!(%error, hint = "check the disk", "could not record which attachments are backed up");
             }
+            network.blobs().note_backup();
             if let Err(error) = network.note_backup(&saved.snapshot, &saved.lacking) {
                 tracing::warn!(%error, hint = "check the disk", "could not record that a backup was made");
             }

@@ -52,6 +52,8 @@ pub(crate) const ITEM: u8 = b'i';
 pub(crate) const HISTORY: u8 = b'j';
 pub(crate) const TOMBSTONE: u8 = b'k';
 pub(crate) const LOCAL: u8 = b'l';
+/// A commit marks each attachment that it stores with a local record, so that the file is owed even if its row goes at once.
+pub const WRITTEN_ATTACHMENTS: &[u8] = b"blobs/written/";
 pub(crate) const SETTING: u8 = b'm';
 pub(crate) const NOTE: u8 = b'n';
 pub(crate) const OUTBOX: u8 = b'o';

@@ -16,6 +16,7 @@
 mod format_2;
 mod format_4;
 mod format_7;
+mod format_9;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -49,7 +50,7 @@ pub enum Format {
     Seven,
     /// That of 0.4.0. The next one only has more kinds of cells and records.
     Eight,
-    /// That of 0.5.0. The present one only has more kinds of cells and records.
+    /// That of 0.5.0.
     Nine,
     Present,
 }
@@ -88,6 +89,9 @@ impl Format {
         }
         if self <= Self::Seven {
             format_7::upgrade_locals(locals)?;
+        }
+        if self <= Self::Nine {
+            format_9::upgrade_locals(locals);
         }
         Ok(())
     }

@@ -19,7 +19,7 @@
 //!
 //! A node that lacks a blob passes the question on, and fetches the blob when it is then asked to
 //! read it. The author of an attachment *offers* it, and keeps it until it has *receipts* from two
-//! keepers, or from one that has backed it up. docs/attachments.md tells the whole story.
+//! keepers, or from one that has backed it up, whatever becomes of its row. docs/attachments.md tells the whole story.
 //!
 //! A node has one [`Exchange`], and each connection a [`BlobChannel`]. Whoever waits for blobs
 //! holds a [`Fetch`]. Besides the channels' frames, the driver must call [`Exchange::tend`] when it
@@ -35,12 +35,16 @@ mod link;
 mod losses;
 mod message;
 mod offers;
+mod old_names;
 mod outdated;
+mod receipts;
 mod records;
 mod reference;
-mod restored;
+mod rowless;
+mod seal;
 mod searches;
 mod similar;
+mod solitude;
 mod spared;
 mod successors;
 mod tend;
@@ -74,6 +78,7 @@ use custody::Custody;
 use hurry::Hurried;
 use link::{Link, LinkId};
 use message::{Control, Role};
+use solitude::Solitude;
 use tend::Chores;
 use wants::Want;
 
@@ -108,6 +113,7 @@ pub struct Exchange {
     state: Mutex<State>,
     /// Held throughout [`Exchange::tend`], and taken before `state`.
     chores: Mutex<Chores>,
+    solitude: Solitude,
     /// Set when rows that waited for blobs have got them, or never will.
     has_news_for_rows: Arc<AtomicBool>,
     wake_rows: Arc<dyn Fn() + Send + Sync>,
@@ -148,6 +154,8 @@ struct State {
     /// Whether a receipt has been ignored since the last review. Its signer may be a keeper that this
     /// node has yet to hear of, and the nodes on its way take the offer for settled.
     has_ignored_receipt: bool,
+    /// Whether a client has asked if the attachments are safe, so that second receipts are wanted for all.
+    wants_safety: bool,
     wake_tender: Wake,
 }
 
@@ -159,6 +167,8 @@ enum Event {
         pin: BlobPin,
         from: NodeId,
         had_row: bool,
+        /// False if it was fetched only for an offer or by an old name, so that no row is expected.
+        is_for_rows: bool,
     },
     /// Another keeper has told this one that it has the blob.
     Copied(BlobId, NodeId),
@@ -166,10 +176,8 @@ enum Event {
     Withdrawn,
     /// The blob has failed a check.
     Damaged(BlobId),
-    /// The collector has found that no row refers to the blob any more.
-    Unneeded(BlobId),
-    /// A keeper will not fetch this owed attachment, since it has been deleted or overwritten.
-    Unwanted(BlobId, records::Record),
+    /// Its record is out of date, as when the collector has found that no row refers to the blob any more.
+    Changed(BlobId),
     /// A client used the blob at this time, in microseconds since 1970.
     Used(BlobId, u64),
     /// The rows that the blob came for will not be applied.
@@ -209,6 +217,7 @@ impl Exchange {
             is_nearly_full: false,
             is_shut_out: false,
             has_ignored_receipt: false,
+            wants_safety: false,
             doubted_keepers: BTreeSet::new(),
             wake_tender: Box::new(|| {}),
         };
@@ -221,12 +230,16 @@ impl Exchange {
             credit_for_rows,
             state: Mutex::new(state),
             chores: Mutex::default(),
+            solitude: Solitude::new(&store),
             has_news_for_rows: Arc::default(),
             wake_rows,
         });
         let weak = Arc::downgrade(&exchange);
-        store.blobs().set_watcher(Box::new(move |references| {
+        store.blobs().set_watcher(Box::new(move |mut references| {
             if let Some(exchange) = weak.upgrade() {
+                // A commit of the node's own has no number, and must not be taken for a client's later one.
+                references.commit =
+                    (references.commit).map(|it| it.min(exchange.store.last_commit()));
                 exchange.state.lock().note(Event::Referenced(references));
             }
         }));
@@ -265,6 +278,11 @@ impl Exchange {
         let mut state = self.state.lock();
         state.doubted_keepers.insert(keeper);
         (state.wake_tender)();
+    }
+
+    /// Has the offers that wait for a backup answered, once [`note_backed_up`] has recorded one.
+    pub fn note_backup(&self) {
+        (self.state.lock().wake_tender)();
     }
 
     /// Takes in that a blob has failed a check, and has it fetched again if it belongs here.

@@ -128,11 +128,13 @@ impl Blobs {
 
     /// Tells whether it removed the file.
     fn remove_unless_needed(&self, id: BlobId, form: Form) -> Result<bool> {
-        if self.fetcher().is_some_and(|fetcher| fetcher.must_keep(id)) {
+        let key = self.pin_key(&id);
+        *self.candidate.lock() = Some(key);
+        if self.is_pinned(&id) || self.fetcher().is_some_and(|fetcher| fetcher.must_keep(id)) {
             return Ok(false);
         }
         let pins = self.pins.lock();
-        if pins.contains_key(&self.pin_key(&id)) || self.is_kept(&id) {
+        if pins.contains_key(&key) || *self.candidate.lock() != Some(key) || self.is_kept(&id) {
             return Ok(false);
         }
         if self.is_in_any_snapshot(&id)? {

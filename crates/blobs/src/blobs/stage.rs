@@ -148,6 +148,10 @@ impl NewBlobs {
         Ok(())
     }
 
+    pub fn contains(&self, id: &BlobId) -> bool {
+        self.files.contains_key(id)
+    }
+
     /// Makes them durable. The pins must be held until a snapshot refers to the blobs.
     pub fn install(self, blobs: &Blobs) -> Result<Vec<BlobPin>> {
         blobs.sync_and_install(&self.files)?;

@@ -117,6 +117,7 @@ impl Needs {
         if let ScopeSet::Only(stored) = snapshot.holdings() {
             all.extend(stored);
         }
+        all.extend(node.replica.blobs().scopes_of_orphans());
         Some(Self {
             unheld: all.clone(),
             has_holder_of_all: own.is_empty(),

@@ -1,12 +1,14 @@
 //! Reading items as an earlier snapshot had them: the live cells, joined with those that were kept.
 
+use std::collections::BTreeSet;
 use std::iter::Peekable;
 
-use siding_crdt::{Document, Dot, Item, RowKey, Seq};
+use siding_crdt::{BlobId, Document, Dot, Item, RowKey, Seq};
 use siding_disk::Result;
 
-use crate::cuts::{Cuts, KEPT, damaged, split_kept_key};
+use crate::cuts::{Cuts, HEAD, KEPT, damaged, split_kept_key, split_key};
 use crate::keys::Lane;
+use crate::read::snapshot::Snapshot;
 
 impl Cuts {
     /// The items at the positions `after + 1..=through`, as the cut `sequence` has them. It must cover those, and they must be
@@ -45,6 +47,34 @@ impl Cuts {
         };
         let kept = self.scan(KEPT, lane, after, through).decoded(decode);
         kept.filter_map(Result::transpose)
+    }
+}
+
+impl Snapshot {
+    /// The blobs that a cut refers to although their cells have been replaced since. It reads every kept cell.
+    pub fn blobs_of_cuts(&self) -> Result<BTreeSet<BlobId>> {
+        let mut blobs = BTreeSet::new();
+        let Some(generation) = self.generation()? else {
+            return Ok(blobs);
+        };
+        let mut kept = self.scan_prefix(&generation.prefix(KEPT), 0);
+        while let Some((key, value)) = kept.advance()? {
+            let (lane, (position, last_had_by)) = (split_key(key)?.0, split_kept_key(key)?);
+            let mut heads = generation.scan(self, (HEAD, lane), (position - 1, Seq::MAX));
+            let Some((_, head)) = heads.advance()? else {
+                continue;
+            };
+            let (first_cut, _) = postcard::take_from_bytes::<u64>(head).map_err(|_| damaged())?;
+            if last_had_by < first_cut {
+                continue;
+            }
+            let (row, cells) = value.split_at_checked(RowKey::LEN).ok_or_else(damaged)?;
+            let row = RowKey::from_bytes(row).ok_or_else(damaged)?;
+            for cell in Document::decode(cells)?.all_cells() {
+                blobs.extend(cell.blob(row).map(|(id, _)| id));
+            }
+        }
+        Ok(blobs)
     }
 }
 

@@ -519,7 +519,7 @@ impl WriteSet {
         outcome
     }
 
-    /// Stores a large value that a cell of `row` refers to. It is durable before the commit is.
+    /// Stores a large value that a cell of `row` is about to refer to. It is durable before the commit is.
     pub fn put_blob(&mut self, row: RowKey, value: &StagedBlob) -> Result<()> {
         self.blobs.put(&self.shared.engine.blobs, row, value)
     }
@@ -738,6 +738,11 @@ impl WriteSet {
         let home = change.scope();
         for cell in change.all_cells() {
             self.references.add(key, cell);
+            if let Some((id, true)) = cell.blob(key)
+                && self.blobs.contains(&id)
+            {
+                self.put_local(&[keys::WRITTEN_ATTACHMENTS, &id.to_bytes()].concat(), &[]);
+            }
             self.cells += 1;
             let is_move = cell.column == ColumnId::RELOCATION || cell.column.is_link();
             let is_old_half =

@@ -13,6 +13,8 @@ use super::message::{
     Ask, Control, Data, Denial, MAX_HOPS, MAX_READ_BYTES, News, Read, Reply, Role, decode, encode,
 };
 use super::reference::{Reference, is_superseded, may_read};
+use super::rowless::Rowless;
+use super::seal::FileKey;
 use super::similar::{MAX_SUMS, NO_SUCH_BLOCK, Sum};
 use super::spared::is_withheld;
 use super::wants::{Answer, MAX_READS, Waiter};
@@ -40,8 +42,9 @@ pub struct LastSlice {
 }
 
 impl BlobChannel {
-    /// `peer` has proved who it is. `wake` is called when there may be a frame to send.
+    /// `peer` has proved who it is. `wake` is called when there may be a frame to send. Make it before the peer is sent any row.
     pub fn new(exchange: Arc<Exchange>, peer: NodeId, wake: Wake) -> Self {
+        exchange.solitude.note_connection(&exchange.store);
         let mut link = Link::new(
             peer,
             exchange.scopes_of(&peer),
@@ -193,11 +196,11 @@ impl BlobChannel {
         if is_allowed && state.blobs.has(&blob) {
             let is_here = true;
             state.link(self.id).send(Control::Has { blob, is_here });
-        } else if is_allowed && let Some(reference) = reference {
+        } else if is_allowed {
             if !ask.is_background {
                 self.exchange.review_peers_scopes(&mut state);
             }
-            state.search(self.id, ask, &reference);
+            state.search(self.id, ask, reference.as_ref());
         } else {
             state.link(self.id).send(Control::Lacks { blob, search });
         }
@@ -340,7 +343,7 @@ impl BlobChannel {
     ) -> Result<Reply<'static>> {
         let (id, blobs) = (read.blob, self.exchange.store.blobs());
         let pin = blobs.pin(id);
-        let snapshot = self.exchange.store.snapshot();
+        let (snapshot, was_here) = (self.exchange.store.snapshot(), blobs.has(&id));
         if !self.may_read(id, &snapshot, unacknowledged)? {
             let scopes = self.exchange.scopes_of(&self.peer);
             let mut sent = unacknowledged();
@@ -358,7 +361,10 @@ impl BlobChannel {
             }
             return Ok(Reply::Lacks);
         }
-        if let Some(slice) = blobs.read_slice(&id, read.offset, read.length)? {
+        // A seal can be checked only once the file is here.
+        if let Some(slice) = blobs.read_slice(&id, read.offset, read.length)?
+            && (was_here || self.may_read(id, &snapshot, unacknowledged)?)
+        {
             let mut state = self.exchange.state.lock();
             let end = read.offset + read.length;
             state.custody.note_sent(id, read.length, end, now);
@@ -388,7 +394,8 @@ impl BlobChannel {
         };
         let mut state = self.exchange.state.lock();
         // An offer that this node has passed on may be for a row that has left its scopes.
-        if reference.is_none() && !state.links.values().any(|link| link.offers.has(id)) {
+        let is_old_name = reference.is_none() && !state.is_offered(id);
+        if is_old_name && !(read.is_background && state.is_depot && state.link(self.id).is_depot) {
             return Ok(Reply::Lacks);
         }
         if blobs.has(&id) {
@@ -418,6 +425,7 @@ impl BlobChannel {
                 received_before: blobs.received(&id),
             },
         );
+        state.want(id, reference.as_ref()).is_old_name |= is_old_name;
         state.wait_for(id, reference.as_ref(), waiter);
         Ok(Reply::Fetching)
     }
@@ -442,15 +450,8 @@ impl BlobChannel {
         if loans.next().is_some() || dropped_scope.is_some_and(|it| rights.read.contains(it)) {
             return Ok(true);
         }
-        let others = state.links.values().filter(|link| link.peer != self.peer);
-        let is_only_passed_on = state.custody.get(id).is_none()
-            && others
-                .flat_map(|link| link.offers.of(id))
-                .filter_map(|offer| offer.written_at)
-                .any(|dot| rights.read.contains(dot.scope));
         drop(state);
-        // A depot fetches the attachment of a deleted row for an undo. Its holder decides who may have it.
-        if is_only_passed_on && self.exchange.is_depot(&self.peer) && !snapshot.refers_to(&id)? {
+        if self.exchange.is_depot(&self.peer) && self.may_keep(id, snapshot, &rights.read)? {
             return Ok(true);
         }
         for earlier in unacknowledged() {
@@ -459,6 +460,27 @@ impl BlobChannel {
             }
         }
         Ok(false)
+    }
+
+    /// Whether a depot of `scopes` may have an attachment although no row here says so: it is rowless
+    /// in one of those scopes, or its holder has offered it to them.
+    fn may_keep(&self, id: BlobId, snapshot: &Snapshot, scopes: &ScopeSet) -> Result<bool> {
+        if let Some(rowless) = Rowless::read(snapshot, id)? {
+            let home = snapshot.document(id.row)?.scope();
+            if scopes.contains(rowless.scope) || home.is_some_and(|it| scopes.contains(it)) {
+                return Ok(true);
+            }
+        }
+        let mut offers = self.exchange.offers_of(id);
+        offers.retain(|(_, it)| it.written_at.is_some_and(|dot| scopes.contains(dot.scope)));
+        if offers.is_empty() {
+            return Ok(false);
+        }
+        Ok(match FileKey::read(self.exchange.store.blobs(), id)? {
+            Some(key) => offers.iter().any(|(_, it)| key.proven_scope(it).is_some()),
+            // It may be fetched for the peer, and is judged again once it is here.
+            None => !snapshot.refers_to(&id)?,
+        })
     }
 
     /// Takes a frame from the peer's data stream. It writes to the disk. If the frame ends a blob,
@@ -539,11 +561,15 @@ impl BlobChannel {
         match written {
             Ok(received) => {
                 if received == u64::from(read.blob.length) {
-                    let had_row = state.wants.get(&read.blob).is_some_and(|it| it.had_row());
+                    let want = state.wants.get(&read.blob);
+                    let had_row = want.is_some_and(|it| it.had_row());
+                    let is_for_rows =
+                        want.is_none_or(|it| it.may_be_for_rows(state.is_offered(read.blob)));
                     state.note(Event::Arrived {
                         pin,
                         from: self.peer,
                         had_row,
+                        is_for_rows,
                     });
                 }
                 state.note_slice(self.id, read, received);
@@ -607,6 +633,7 @@ impl Drop for BlobChannel {
     fn drop(&mut self) {
         self.close();
         self.exchange.state.lock().links.remove(&self.id);
+        (self.exchange.solitude).note_disconnection(&self.exchange.store);
     }
 }
 

@@ -19,7 +19,7 @@ use crate::error::Result;
 
 /// Whether a keeper of `scopes` is sure to be able to answer `offer` in the end.
 ///
-/// An orphan of the global scope has a successor in some other scope, and the offer does not say which.
+/// An orphan of the global scope may have a successor in some other scope, and the offer does not say which.
 fn can_settle(scopes: &ScopeSet, offer: &Offer) -> bool {
     *scopes == ScopeSet::Everything
         || offer.written_at.is_none_or(|dot| {
@@ -78,7 +78,7 @@ impl Exchange {
         let Some(dot) = offer.written_at.filter(|dot| *dot != UNKNOWN_DOT) else {
             return Ok(false);
         };
-        Ok(can_settle(&scopes, offer)
+        Ok(scopes.contains(dot.scope)
             && (dot.scope != ScopeId::GLOBAL
                 || withdrawn_at(snapshot, offer.blob, offer.version)?.is_none()))
     }

@@ -14,7 +14,7 @@ use super::wants::{Answer, Want};
 use crate::error::Result;
 
 /// After this many reviews, ten minutes, the depots that have not answered are not waited for.
-pub(super) const PATIENCE_REVIEWS: u32 = 120;
+const PATIENCE_REVIEWS: u32 = 120;
 
 impl Exchange {
     /// Lists those of the `hopeless` wants that are lost, and takes back the entries of blobs that
@@ -81,10 +81,7 @@ impl Exchange {
         let mut lost = Vec::new();
         for (id, possible_holders) in given_up {
             // Its want can outlast its arrival, and this node may be its finder.
-            if self.store.blobs().has(&id)
-                || !self.misses(id)?
-                || self.needs_for_undo(&self.store.snapshot(), id)?
-            {
+            if self.store.blobs().has(&id) || !self.misses(id)? || self.may_come_by_old_name(id) {
                 continue;
             }
             let finder = self.store.finder_of(id)?;

@@ -11,6 +11,7 @@ use siding_store::{
     BlobId, BlobSlice, ColumnId, Dependency, FleetId, NodeId, Signature, Store, Version,
 };
 
+use super::seal::Seal;
 use super::similar::{Reuse, Sum, leave_out};
 use crate::error::{Error, Result};
 
@@ -70,6 +71,8 @@ pub(super) struct Ask {
     pub author: Option<NodeId>,
     /// For an attachment, the write that the first asker has. Its author may know of a later one.
     pub write: Option<(ColumnId, Version)>,
+    /// Whether no row is expected to refer to it, so that any depot may have it.
+    pub is_old_name: bool,
 }
 
 /// An author's word that it lacks a blob. It goes back the way that the [`Ask`] came, and is signed
@@ -124,46 +127,49 @@ pub(super) struct Offer {
     pub blob: BlobId,
     /// Of the write. A row can get the same value twice, and a keeper may free it in between.
     pub version: Version,
-    /// Where that write is, so that a keeper can say that it has been overwritten. Its author cannot
-    /// tell by itself if it has dropped the scope, or if its disk is full.
+    /// Where that write is, so that a keeper can tell a row that is yet to come from one that has let go of the file.
+    /// Its position is 0 if the holder knows that the row has.
     pub written_at: Option<Dependency>,
-    /// Whether its scope has been dropped.
+    /// Whether the holder has no row that refers to it.
     pub is_orphan: bool,
+    /// With none, the holder has no bytes to give, and asks only whether a row still needs them.
+    pub seal: Option<Seal>,
     /// The keeper that has given a receipt, if it is a second one that is wanted.
     pub first_keeper: Option<NodeId>,
-    /// Whether it is not enough that the first keeper has seen it overwritten. That write may be on no
-    /// other disk, and if it is lost then the row needs this value again.
-    pub needs_second_witness: bool,
     pub hops_left: u8,
     pub has_passed_keeper: bool,
 }
 
+/// Names an [`Offer`] as its holder has made it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct OfferDigest([u8; 16]);
+
 impl Offer {
-    /// Whether this finding counts only if it is not the first keeper's.
-    pub(super) fn needs_other_keeper(&self, finding: Finding) -> bool {
-        match finding {
-            Finding::Stored => true,
-            Finding::BackedUp => false,
-            Finding::Obsolete(_) => self.needs_second_witness,
-        }
+    pub(super) fn digest(self) -> OfferDigest {
+        let as_made = Self {
+            hops_left: MAX_HOPS,
+            has_passed_keeper: false,
+            ..self
+        };
+        let hash = blake3::hash(&encode(&as_made));
+        OfferDigest(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 }
 
-/// What a keeper says of an [`Offer`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Finding {
-    Stored,
-    /// It is in the keeper's last backup too.
-    BackedUp,
-    /// The keeper has seen the write at this dot, and it has been overwritten or deleted.
-    Obsolete(Dependency),
+/// What a keeper says of an [`Offer`], besides that it has the file for as long as a row or its history could need it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Finding {
+    /// If not, the write has been overwritten or deleted.
+    pub has_row: bool,
+    /// Whether all that is true of the keeper's last backup too.
+    pub is_backed_up: bool,
 }
 
-/// A keeper's word, signed so that the nodes which pass it on cannot make an author let go.
+/// A keeper's word, signed so that the nodes which pass it on cannot make an author let go. Nor can they by changing the offer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Receipt {
     pub blob: BlobId,
-    pub version: Version,
+    pub offer: OfferDigest,
     pub finding: Finding,
     pub keeper: NodeId,
     signature: Signature,
@@ -171,10 +177,10 @@ pub(super) struct Receipt {
 
 impl Receipt {
     pub(super) fn new(store: &Store, offer: &Offer, finding: Finding) -> Self {
-        let message = signed_message(store.fleet(), offer.blob, offer.version, finding);
+        let message = signed_message(store.fleet(), offer.blob, offer.digest(), finding);
         Self {
             blob: offer.blob,
-            version: offer.version,
+            offer: offer.digest(),
             finding,
             keeper: store.node(),
             signature: store.key().sign(&message),
@@ -182,14 +188,14 @@ impl Receipt {
     }
 
     pub(super) fn is_authentic(&self, fleet: FleetId) -> bool {
-        let message = signed_message(fleet, self.blob, self.version, self.finding);
+        let message = signed_message(fleet, self.blob, self.offer, self.finding);
         self.signature.is_by(self.keeper, &message)
     }
 }
 
-fn signed_message(fleet: FleetId, blob: BlobId, version: Version, finding: Finding) -> [u8; 32] {
-    let statement = encode(&(fleet.0, blob, version, finding));
-    blake3::derive_key("siding attachment receipt", &statement)
+fn signed_message(fleet: FleetId, blob: BlobId, offer: OfferDigest, finding: Finding) -> [u8; 32] {
+    let statement = encode(&(fleet.0, blob, offer, finding));
+    blake3::derive_key("siding receipt for an offer", &statement)
 }
 
 /// A frame of the data stream.

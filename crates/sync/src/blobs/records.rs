@@ -5,16 +5,19 @@
 //! blobs/arrived/ | blob     Arrival    it came before its row, and stays until that is applied
 //! blobs/excused/ | blob     [u64]      its row was applied without it; the last question that its author denied
 //! blobs/spared/  | blob     -          a cell in the global scope is to be erased once it has come
-//! blobs/leftover/ | blob    Leftover   its row let go of it before a keeper had it, and an undo may need it
+//! blobs/written/ | blob     -          a commit here has written the attachment, which is yet to get a record
+//! blobs/rowless/ | blob     Rowless    this keeper answers for it although no row refers to it
+//! blobs/rowless-backup/ | blob  -      so does the last backup
 //! blobs/held/ | blob | holder  -        a strict writer's prepared transaction refers to it
 //! blobs/outdated/ | blob | write  -     a staged batch has this write, and can be applied without the bytes
 //! blobs/stored/  | blob     -          this keeper has had the attachment, so it is a fault if it lacks it
 //! blobs/backup/  | blob     Version    the last backup has it, and this write of it
 //! blobs/backups             u64        counts the backups
+//! blobs/alone               u64        no peer has been connected since before this commit
 //! ```
 //!
 //! Losing a custody record costs only time or room: an attachment without one is kept, and offered again.
-//! One whose scope was dropped has no row to tell of it, so its record is in a keep file as well.
+//! An orphan has no row to tell of it, so its record is in a keep file as well.
 
 use std::collections::BTreeMap;
 
@@ -27,13 +30,18 @@ use siding_store::{
 
 use super::message::encode;
 use super::reference::Reference;
+use super::rowless::{Rowless, is_forgetful};
+use crate::copies;
 use crate::error::Result;
 
 pub(super) const CUSTODY: &[u8] = b"blobs/custody/";
 pub(super) const ARRIVED: &[u8] = b"blobs/arrived/";
 pub(super) const EXCUSED: &[u8] = b"blobs/excused/";
 pub(super) const SPARED: &[u8] = b"blobs/spared/";
-pub(super) const LEFTOVER: &[u8] = b"blobs/leftover/";
+pub(super) const WRITTEN: &[u8] = siding_store::WRITTEN_ATTACHMENTS;
+pub(super) const ROWLESS: &[u8] = b"blobs/rowless/";
+pub(super) const ROWLESS_BACKUP: &[u8] = b"blobs/rowless-backup/";
+pub(super) const ALONE: &[u8] = b"blobs/alone";
 pub(super) const HELD: &[u8] = b"blobs/held/";
 pub(super) const OUTDATED: &[u8] = b"blobs/outdated/";
 pub(super) const STORED: &[u8] = b"blobs/stored/";
@@ -51,7 +59,7 @@ pub(super) struct Record {
     pub stage: Stage,
     /// No client's commit with a lower number wrote it. `None` if it is not this node's own.
     pub commit: Option<u64>,
-    /// Where the write was, if its scope has been dropped, or where it was withdrawn from the global one.
+    /// Where the write was, if it is an orphan. For one that was withdrawn from the global scope, where that was done.
     pub dropped_at: Option<Dependency>,
     /// In microseconds since 1970.
     pub used_at: u64,
@@ -88,8 +96,44 @@ pub(super) enum Stage {
     Owed,
     /// This keeper has it.
     Reached(NodeId),
-    /// It is safe elsewhere, or another node answers for it. It may be evicted.
+    /// Another node answers for it, and it is not known who has signed. It may be evicted.
     Released,
+    /// These keepers have it. If they are the same, its latest backup has it too. It may be evicted.
+    Safe(NodeId, NodeId),
+}
+
+impl Stage {
+    pub(super) fn is_safe(self) -> bool {
+        matches!(self, Self::Released | Self::Safe(..))
+    }
+
+    pub(super) fn first_keeper(self) -> Option<NodeId> {
+        match self {
+            Self::Reached(keeper) | Self::Safe(keeper, _) => Some(keeper),
+            Self::Owed | Self::Released => None,
+        }
+    }
+
+    /// With a receipt of `keeper`.
+    pub(super) fn with(self, keeper: NodeId, is_backed_up: bool) -> Self {
+        let first = self.first_keeper().unwrap_or(keeper);
+        if self.is_safe() {
+            self
+        } else if copies::is_safe(1 + usize::from(first != keeper), is_backed_up) {
+            Self::Safe(first, keeper)
+        } else {
+            Self::Reached(keeper)
+        }
+    }
+
+    /// Once `keeper` has been lost or restored. If it has signed, the other signer may have shared its fate, and is asked anew too.
+    pub(super) fn without(self, keeper: NodeId) -> Self {
+        match self {
+            Self::Reached(only) if only == keeper => Self::Owed,
+            Self::Safe(first, second) if [first, second].contains(&keeper) => Self::Owed,
+            _ => self,
+        }
+    }
 }
 
 /// A blob that came before its row.
@@ -173,8 +217,12 @@ impl Writes {
         self.0.insert(key, None);
     }
 
-    pub(super) fn will_put(&self, key: &[u8]) -> bool {
-        self.0.get(key).is_some_and(Option::is_some)
+    /// Whether there is a record with this key once these changes have been made to `snapshot`.
+    pub(super) fn will_have(&self, snapshot: &Snapshot, key: &[u8]) -> Result<bool> {
+        Ok(match self.0.get(key) {
+            Some(change) => change.is_some(),
+            None => snapshot.local(key)?.is_some(),
+        })
     }
 
     /// Commits those that change anything. After an error, the rest are still to be written.
@@ -219,7 +267,18 @@ pub fn note_backed_up(
             writes.delete(key.to_vec());
         }
     }
+    for id in list(saved, ROWLESS_BACKUP)? {
+        writes.delete(key(ROWLESS_BACKUP, id));
+    }
     let mut has_any = false;
+    for id in list(saved, ROWLESS)? {
+        if let Some(rowless) = Rowless::read(saved, id)?
+            && (is_forgetful(store) || (rowless.is_needed(store, saved, id)? && has_blob(id)))
+        {
+            writes.put(key(ROWLESS_BACKUP, id), &());
+            has_any = true;
+        }
+    }
     for blob in saved.blobs(None) {
         let (id, is_attachment) = blob?;
         if is_attachment
@@ -245,8 +304,12 @@ pub fn note_backed_up(
 /// backup before the one that it came from.
 pub fn forget_backups(store: &Store) -> Result<()> {
     let mut writes = Writes::default();
-    for id in list(&store.snapshot(), BACKUP)? {
-        writes.delete(key(BACKUP, id));
+    for prefix in [BACKUP, ROWLESS_BACKUP] {
+        for id in list(&store.snapshot(), prefix)? {
+            writes.delete(key(prefix, id));
+        }
     }
+    // It may have met peers since.
+    writes.delete(ALONE.to_vec());
     writes.commit(store)
 }

@@ -25,11 +25,12 @@ pub(super) struct Search {
 
 impl State {
     /// Deals with a question about a blob that the asker may have and this node lacks.
-    pub(super) fn search(&mut self, asker: LinkId, ask: Ask, reference: &Reference) {
+    pub(super) fn search(&mut self, asker: LinkId, ask: Ask, reference: Option<&Reference>) {
         let Ask { blob, search, .. } = ask;
         let is_own = self.wants.get(&blob).is_some_and(|it| it.search == search);
         // A keeper tells the other keepers by itself when it gets the blob.
-        let is_between_keepers = self.seeks(reference) && self.links[&asker].role.is_keeper;
+        let is_between_keepers =
+            reference.is_some_and(|it| self.seeks(it)) && self.links[&asker].role.is_keeper;
         let is_pointless = is_own
             || self
                 .links
@@ -41,13 +42,17 @@ impl State {
         let asker_id = self.links[&asker].peer;
         // Full depots all know each other. A regional one may have no other way to the head office.
         let asker_holds_everything = self.links[&asker].holds_everything();
+        let is_between_depots = self.is_depot && self.links[&asker].is_depot;
         let is_lead = |link: &Link| {
-            let holds_row = link.holds_any(&reference.scopes);
+            let holds_row = match reference {
+                Some(reference) => link.holds_any(&reference.scopes),
+                None => ask.is_old_name && is_between_depots && link.is_depot,
+            };
             let is_needless = is_between_keepers
                 && link.role.is_keeper
                 && link.holds_everything()
                 && asker_holds_everything;
-            let may_have = reference.author == Some(link.peer)
+            let may_have = reference.is_some_and(|it| it.author == Some(link.peer))
                 || link.offers.has(blob)
                 || (holds_row && link.is_hub() && !is_needless);
             may_have && link.peer != asker_id && !link.is_silent

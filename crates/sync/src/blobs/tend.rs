@@ -12,10 +12,11 @@ use siding_store::{BlobId, BlobPin, NodeId, ScopeId, ScopeSet, Snapshot};
 use super::fetch::Priority;
 use super::message::{Control, Role};
 use super::records::{
-    self, ARRIVED, Arrival, BACKUPS, CUSTODY, Record, SPARED, STORED, Stage, Writes,
+    self, ARRIVED, Arrival, BACKUPS, CUSTODY, ROWLESS, Record, SPARED, STORED, Stage, WRITTEN,
+    Writes,
 };
 use super::reference::Reference;
-use super::restored::Leftovers;
+use super::rowless::{Rowless, forget_rowless};
 use super::{Event, Exchange, State};
 use crate::error::Result;
 
@@ -50,7 +51,12 @@ pub(super) struct Chores {
     pub writes: Writes,
     /// The blobs whose cells in the global scope are to be erased: see `spared.rs`.
     pub spared: BTreeSet<BlobId>,
-    pub leftovers: Leftovers,
+    /// The offered blobs whose receipts may be due once `writes` are committed.
+    pub examined_offers: Vec<BlobPin>,
+    /// The rowless files that this keeper has taken into custody, in order to leave.
+    pub handed_over: BTreeSet<BlobId>,
+    /// The attachments that a commit here has referred to without having their bytes.
+    put_back: Vec<BlobId>,
     reviewed_at: Option<Instant>,
     reviews: u32,
     /// When those are next looked for, unless that has not been done since the start.
@@ -77,6 +83,8 @@ enum Scan {
 enum Cause {
     /// A client's commit, with this number or a higher one, refers to it.
     Committed(u64),
+    /// A client has brought its bytes, which may be the only copy.
+    Resupplied,
     /// A peer's batch refers to it.
     Merged,
     /// A peer says that it can supply it.
@@ -85,6 +93,7 @@ enum Cause {
     Arrived {
         from: NodeId,
         had_row: bool,
+        is_for_rows: bool,
     },
     /// This other keeper has it.
     Copied(NodeId),
@@ -108,14 +117,18 @@ impl Exchange {
     pub fn tend(&self, now: Instant) -> Result<Option<Instant>> {
         let mut chores = self.chores.lock();
         self.examine_news(&mut chores)?;
-        let is_due = chores
-            .reviewed_at
-            .is_none_or(|at| now >= at + REVIEW_INTERVAL);
+        let backups = records::read(&self.store.snapshot(), BACKUPS)?.unwrap_or(0);
+        let has_new_backup = std::mem::replace(&mut chores.backups, backups) != backups;
+        let is_due =
+            has_new_backup || (chores.reviewed_at).is_none_or(|at| now >= at + REVIEW_INTERVAL);
         self.review_excused(&mut chores, is_due)?;
         if is_due {
             chores.reviewed_at = Some(now);
-            self.review(&mut chores, now)?;
+            self.review(&mut chores, has_new_backup, now)?;
         }
+        let put_back = std::mem::take(&mut chores.put_back);
+        self.take_from_old_names(&mut chores, &put_back)?;
+        self.give_receipts(&mut chores)?;
         if chores.scan == Scan::Done && (is_due || !self.state.lock().doubted_keepers.is_empty()) {
             self.review_keepers();
         }
@@ -131,11 +144,11 @@ impl Exchange {
         let is_any_in_use = !is_keeper && self.evict()?;
         self.look_at_disk();
 
-        let mut state = self.state.lock();
-        let needs_room = !is_keeper && state.custody.total_bytes > self.attachment_limit();
-        state.make_offers(needs_room);
-        let may_offer_in_vain =
-            !state.links.is_empty() && !chores.rewritten.is_disjoint(&state.custody.owed);
+        self.forget_unsent(&mut chores)?;
+        let offered = self.make_offers();
+        let state = self.state.lock();
+        let may_offer_in_vain = (chores.rewritten.iter())
+            .any(|id| state.links.values().any(|it| it.offered.contains_key(id)));
         let mut links = state.links.values();
         let is_busy = !state.wants.is_empty()
             || may_offer_in_vain
@@ -145,6 +158,7 @@ impl Exchange {
         drop(state);
         self.erase_spared(&mut chores)?;
         self.save_custody(&mut chores.writes)?;
+        offered?;
 
         Ok(if chores.scan != Scan::Done {
             Some(now)
@@ -182,16 +196,6 @@ impl Exchange {
                 return Ok(());
             }
         }
-    }
-
-    /// The same for the wants of a keeper, as far as there is room for them.
-    pub(super) fn finish_scan(&self) -> Result<()> {
-        let mut chores = self.chores.lock();
-        self.examine_news(&mut chores)?;
-        while chores.scan != Scan::Done {
-            self.examine_news(&mut chores)?;
-        }
-        Ok(())
     }
 
     /// Deals with all events, and takes a step of the scan.
@@ -239,14 +243,31 @@ impl Exchange {
         for event in events {
             match event {
                 Event::Referenced(references) => {
-                    let cause = references.commit.map_or(Cause::Merged, Cause::Committed);
+                    let cause = match references.commit {
+                        Some(number) => Cause::Committed(number),
+                        None if references.is_resupply => Cause::Resupplied,
+                        None => Cause::Merged,
+                    };
                     for id in references.ids {
                         self.examine(chores, id, cause)?;
                     }
                     has_overflowed |= references.has_more;
                 }
-                Event::Arrived { pin, from, had_row } => {
-                    self.examine(chores, pin.id(), Cause::Arrived { from, had_row })?;
+                Event::Arrived {
+                    pin,
+                    from,
+                    had_row,
+                    is_for_rows,
+                } => {
+                    self.examine(
+                        chores,
+                        pin.id(),
+                        Cause::Arrived {
+                            from,
+                            had_row,
+                            is_for_rows,
+                        },
+                    )?;
                     arrivals.push(pin);
                 }
                 Event::Copied(id, keeper) => self.examine(chores, id, Cause::Copied(keeper))?,
@@ -256,11 +277,8 @@ impl Exchange {
                     drop(state);
                     self.examine_unreferenced(chores, in_custody)?
                 }
-                Event::Damaged(id) | Event::Unneeded(id) => {
+                Event::Damaged(id) | Event::Changed(id) => {
                     self.examine(chores, id, Cause::Other)?
-                }
-                Event::Unwanted(id, record) => {
-                    self.note_leftover(chores, &self.store.snapshot(), id, record)?
                 }
                 Event::Used(id, used_at) => {
                     let custody = &mut self.state.lock().custody;
@@ -279,7 +297,11 @@ impl Exchange {
                             .is_in_any_snapshot(&id)
                             .is_ok_and(|it| !it)
                             && records::is_held(&snapshot, id).is_ok_and(|it| !it)
-                            && matches!(snapshot.local(&records::key(CUSTODY, id)), Ok(None))
+                            && [CUSTODY, WRITTEN, STORED, ROWLESS]
+                                .into_iter()
+                                .all(|prefix| {
+                                    matches!(snapshot.local(&records::key(prefix, id)), Ok(None))
+                                })
                     };
                     self.store.blobs().evict_if(&id, &is_unused)?;
                 }
@@ -297,7 +319,7 @@ impl Exchange {
             // Before their pins go. A full disk must not keep `undelivered` from answering.
             _ = chores.writes.commit(&self.store);
         }
-        Ok(())
+        self.give_receipts(chores)
     }
 
     /// Examines those of `ids` that no row refers to any more.
@@ -323,10 +345,14 @@ impl Exchange {
                 chores.first_skipped = None;
                 chores.has_shed = false;
                 chores.spared.extend(records::list(&snapshot, SPARED)?);
-                self.review_leftovers(chores, &snapshot)?;
-                let mut recorded = records::list(&snapshot, CUSTODY)?;
-                recorded.extend(records::list(&snapshot, ARRIVED)?);
-                recorded.extend(self.store.blobs().kept()?);
+                // Those of a scope that it no longer keeps are in its custody.
+                if !self.state.lock().keeps_everything() {
+                    self.find_rowless(chores)?;
+                }
+                let mut recorded = BTreeSet::from_iter(self.store.blobs().kept()?);
+                for prefix in [CUSTODY, WRITTEN, ARRIVED, ROWLESS] {
+                    recorded.extend(records::list(&snapshot, prefix)?);
+                }
                 for id in recorded {
                     self.examine(chores, id, Cause::Other)?;
                 }
@@ -353,10 +379,7 @@ impl Exchange {
                     last = Some(id);
                     // Most are as they should be, and their rows need not be read.
                     let belongs_here = is_keeper || !is_attachment;
-                    if is_leaving
-                        || self.store.blobs().has(&id) != belongs_here
-                        || chores.leftovers.has_bytes_of(id)
-                    {
+                    if is_leaving || self.store.blobs().has(&id) != belongs_here {
                         self.examine(chores, id, Cause::Other)?;
                     } else if is_keeper && is_attachment {
                         // It may have come with a seed, or just before a crash.
@@ -371,45 +394,38 @@ impl Exchange {
 
     /// Brings all that is known of one blob into line with the store.
     fn examine(&self, chores: &mut Chores, id: BlobId, cause: Cause) -> Result<()> {
+        // A receipt must not be given for a file that the collector is just removing.
+        let pin = self.store.blobs().pin(id);
         let snapshot = self.store.snapshot();
         let reference = Reference::find(&snapshot, id)?;
         let reference = reference.as_ref();
-        let came_early = self.record_arrival(chores, &snapshot, id, reference.is_some(), cause)?;
+        let mut came_early =
+            self.record_arrival(chores, &snapshot, id, reference.is_some(), cause)?;
         let mut stored = self.stored_record(&snapshot, id)?;
-        let mut lacking_heir = None;
-        if reference.is_none() {
-            self.keep_if_withdrawn(&snapshot, id, stored)?;
-            let known = self.state.lock().custody.get_or(id, stored);
-            if let Some(record) =
-                known.filter(|it| it.stage == Stage::Owed && it.dropped_at.is_none())
-            {
-                self.note_leftover(chores, &snapshot, id, record)?;
-                self.keep_if_removed_by_peer(&snapshot, id, record)?;
+        let is_written = snapshot.local(&records::key(WRITTEN, id))?.is_some();
+        let commit = match cause {
+            Cause::Committed(number) => Some(number),
+            _ => None,
+        };
+        let (mut orphan, mut is_needed_without_row) = (None, false);
+        let known_before = self.state.lock().custody.get_or(id, stored);
+        if let Some(reference) = reference {
+            if reference.scopes.contains(&ScopeId::GLOBAL) {
+                self.note_if_spared(chores, &snapshot, id)?;
+            } else if reference.is_attachment {
+                stored = stored.or(self.inherit(&snapshot, id)?);
             }
-            lacking_heir = self.lacking_heir(&snapshot, id)?;
-        } else if reference.is_some_and(|it| it.scopes.contains(&ScopeId::GLOBAL)) {
-            self.note_if_spared(chores, &snapshot, id)?;
-        } else if reference.is_some_and(|it| it.is_attachment) {
-            stored = stored.or(self.inherit(&snapshot, id)?);
-        }
-        if let Some(reference) = reference.filter(|it| it.is_attachment) {
-            stored = self
-                .take_leftover(chores, &snapshot, id, reference)?
-                .or(stored);
-        }
-        if let Some(heir) = lacking_heir.filter(|_| self.store.blobs().has(&id)) {
-            self.store.blobs().copy(id, heir.row)?;
-            self.examine(chores, heir, Cause::Other)?;
-        }
-        if reference.is_none()
-            && matches!(cause, Cause::Arrived { .. })
-            && self.state.lock().is_offered(id)
-        {
-            for copy in self.supply_copies(id) {
-                self.examine(chores, copy, cause)?;
+            if reference.is_attachment && stored.is_none() {
+                stored = self.copy_orphan(id, reference);
             }
+            if Rowless::read(&snapshot, id)?.is_some() {
+                came_early = true;
+                forget_rowless(chores, id);
+            }
+        } else {
+            orphan = self.follow_file(chores, &snapshot, id, (known_before, commit))?;
+            is_needed_without_row = self.examine_without_row(chores, &snapshot, id, cause)?;
         }
-        let is_for_undo = reference.is_none() && self.needs_for_undo(&snapshot, id)?;
 
         let mut state = self.state.lock();
         let is_here = state.blobs.has(&id);
@@ -420,7 +436,11 @@ impl Exchange {
         } else if is_here && reference.is_some_and(|it| it.is_attachment) {
             chores.writes.put(records::key(STORED, id), &());
         }
-        let known = state.custody.get_or(id, stored);
+        let known = match cause {
+            // What was known of its copies is void.
+            Cause::Resupplied => Some(Record::of_unknown_write()),
+            _ => state.custody.get_or(id, stored),
+        };
         let record = match reference {
             _ if chores.is_dropping && known.is_some_and(|it| it.dropped_at.is_some()) => known,
             Some(reference) if reference.is_attachment && !is_kept => {
@@ -430,10 +450,17 @@ impl Exchange {
                 self.keepers_record_for(reference, known, cause)
             }
             Some(_) => None,
-            None => known.filter(|record| record.dropped_at.is_some() && is_here),
+            // A receipt may have come meanwhile. If that is undone here, it is asked for again.
+            None => orphan,
         };
-        if record.is_some() || known.is_some() {
+        if record.is_some() || known.is_some() || is_written {
             state.custody.set(id, record);
+        }
+        if is_kept {
+            state.custody.reached.remove(&id);
+        }
+        if (state.custody.file_keys.get(&id)).is_some_and(|key| key.is_some() != is_here) {
+            state.custody.file_keys.remove(&id);
         }
         if let Some(reference) = reference.filter(|_| record.is_some()) {
             state.custody.dots.insert(id, reference.dot);
@@ -445,23 +472,29 @@ impl Exchange {
         }
 
         let has_offer = state.is_offered(id);
+        let pin = (is_keeper && has_offer).then_some(pin);
         let priority = match reference {
             Some(reference) if !reference.is_attachment => Some(Priority::Rows),
             Some(it) if state.seeks(it) || (is_kept && has_offer) || record.is_some() => {
                 Some(Priority::Background)
             }
-            None if lacking_heir.is_some() || is_for_undo => Some(Priority::Background),
+            None if is_needed_without_row => Some(Priority::Background),
             _ => None,
         };
         // What a change has just brought goes ahead of what a scan may find again.
         let limit = if cause == Cause::Other { 1 } else { 2 } * MAX_WANTS;
         let is_offered = cause == Cause::Offered || has_offer;
         let has_room = is_offered || state.wants.len() < limit;
+        let was_wanted = state.wants.contains_key(&id);
+        if !is_here && commit.is_some() && priority.is_some() {
+            chores.put_back.push(id);
+            (state.wake_tender)();
+        }
         if is_here {
             // A client may have written a lost value again.
-            chores.has_arrivals |= state.wants.contains_key(&id);
+            chores.has_arrivals |= was_wanted;
             state.finish(id, None);
-        } else if state.wants.contains_key(&id) || (priority.is_some() && has_room) {
+        } else if was_wanted || (priority.is_some() && has_room) {
             let earlier = std::mem::replace(&mut state.want(id, reference).own_priority, priority);
             state.advance(id);
             if earlier == Some(Priority::Rows) && reference.is_none() {
@@ -476,7 +509,8 @@ impl Exchange {
         }
         // Keepers do not ask each other twice, so they must hear of one that came before its row too.
         let is_news = reference.is_some_and(|reference| {
-            matches!(cause, Cause::Arrived { .. }) || (came_early && reference.is_attachment)
+            matches!(cause, Cause::Arrived { .. })
+                || ((came_early || was_wanted) && reference.is_attachment)
         });
         if let Some(reference) = reference.filter(|_| is_news && is_here && is_kept) {
             for link in state.links.values_mut() {
@@ -485,8 +519,60 @@ impl Exchange {
                 }
             }
         }
+        chores.examined_offers.extend(pin);
+        Ok(())
+    }
+
+    /// A keeper's part for a blob that no row refers to: passes its bytes on to the names that rows do refer to, and
+    /// takes it if it is offered. Tells whether it must be fetched for either.
+    fn examine_without_row(
+        &self,
+        chores: &mut Chores,
+        snapshot: &Snapshot,
+        id: BlobId,
+        cause: Cause,
+    ) -> Result<bool> {
+        let is_here = self.store.blobs().has(&id);
+        let lacking_heir = self.lacking_heir(snapshot, id)?;
+        if let Some(heir) = lacking_heir.filter(|_| is_here) {
+            self.store.blobs().copy(id, heir.row)?;
+            self.examine(chores, heir, Cause::Other)?;
+        }
+        let state = self.state.lock();
+        let is_old_name = state.wants.get(&id).is_some_and(|it| it.is_old_name);
+        let (is_keeper, is_offered) = (state.role.is_keeper, state.is_offered(id));
         drop(state);
-        self.answer_offers(&snapshot, id, reference)
+        if !is_keeper {
+            return Ok(lacking_heir.is_some());
+        }
+        let is_for_undo = matches!(
+            cause,
+            Cause::Arrived {
+                is_for_rows: false,
+                ..
+            }
+        );
+        if is_here && (is_offered || is_for_undo) {
+            for new in self.give_new_names(id) {
+                if self.store.snapshot().refers_to(&new)? {
+                    self.examine(chores, new, Cause::Other)?;
+                }
+            }
+        }
+        let is_taken = is_offered && self.take_rowless(chores, snapshot, id)?;
+        Ok(lacking_heir.is_some() || is_taken || (is_old_name && self.is_awaited_anew(id)))
+    }
+
+    /// Supplies those of the `missing` attachments that are here under old names, and asks for the others by those names.
+    fn take_from_old_names(&self, chores: &mut Chores, missing: &[BlobId]) -> Result<()> {
+        self.seek_old_names(&self.store.snapshot(), missing)?;
+        // No event tells of a file that has turned up.
+        for id in missing {
+            if self.store.blobs().has(id) {
+                self.examine(chores, *id, Cause::Other)?;
+            }
+        }
+        Ok(())
     }
 
     /// Keeps a blob that came before its row through restarts and new rounds, until the row is
@@ -501,16 +587,12 @@ impl Exchange {
     ) -> Result<bool> {
         let key = records::key(ARRIVED, id);
         let arrival = records::read(snapshot, &key)?;
-        let is_for_history =
-            matches!(cause, Cause::Arrived { .. }) && self.state.lock().is_offered(id);
-        if is_referenced
-            || cause == Cause::Merged
-            || (is_for_history && snapshot.history_refers_to(&id)?)
-        {
+        if is_referenced || cause == Cause::Merged {
             chores.writes.delete(key);
         } else if let Cause::Arrived {
             from,
             had_row: false,
+            is_for_rows: true,
         } = cause
         {
             let at = self.wall_clock();
@@ -530,8 +612,8 @@ impl Exchange {
         cause: Cause,
     ) -> Option<Record> {
         let known = known.filter(|record| record.version == reference.version);
-        let keeper = match (cause, known.map(|record| record.stage)) {
-            (Cause::Copied(keeper), _) | (_, Some(Stage::Reached(keeper))) => keeper,
+        let keeper = match (cause, known.and_then(|record| record.stage.first_keeper())) {
+            (Cause::Copied(keeper), _) | (_, Some(keeper)) => keeper,
             _ => return None,
         };
         (reference.author == Some(self.store.node())).then(|| Record {
@@ -558,7 +640,7 @@ impl Exchange {
         };
         match known {
             // One that was damaged while in custody is still owed.
-            Some(record) if !is_here && record.stage == Stage::Released => None,
+            Some(record) if !is_here && record.stage.is_safe() => None,
             Some(record) if record.version == reference.version => Some(Record {
                 dropped_at: None,
                 ..record
@@ -569,7 +651,7 @@ impl Exchange {
                 // those of a strict commit, whose writer counts on this copy.
                 let was_fetched =
                     matches!(cause, Cause::Arrived { had_row: true, .. }) && known.is_none();
-                let owed_before = known.filter(|record| record.stage == Stage::Owed);
+                let owed_before = known.filter(|record| !record.stage.is_safe());
                 Some(Record {
                     version: reference.version,
                     stage: if was_fetched {
@@ -586,11 +668,9 @@ impl Exchange {
     }
 
     /// Looks over what no event tells of: deleted rows, stalled links, backups and changed rights.
-    fn review(&self, chores: &mut Chores, now: Instant) -> Result<()> {
+    fn review(&self, chores: &mut Chores, has_new_backup: bool, now: Instant) -> Result<()> {
         chores.reviews = chores.reviews.wrapping_add(1);
         let snapshot = self.store.snapshot();
-        let backups = records::read(&snapshot, BACKUPS)?.unwrap_or(0);
-        let has_new_backup = std::mem::replace(&mut chores.backups, backups) != backups;
         let mut doubtful = self.review_links(has_new_backup, now);
 
         let mut state = self.state.lock();
@@ -611,17 +691,16 @@ impl Exchange {
                 hopeless.push(id);
             }
         }
+        candidates.extend(&chores.rewritten);
         let is_keeper = state.role.is_keeper;
         let custody = &state.custody;
         chores.rewritten.retain(|id| custody.get(*id).is_some());
         drop(state);
 
-        self.take_from_history(&snapshot, &hopeless)?;
+        self.take_from_old_names(chores, &hopeless)?;
         if chores.reviews.is_multiple_of(LONGEST_REST_REVIEWS) {
-            self.review_leftovers(chores, &snapshot)?;
+            doubtful.extend(records::list(&snapshot, ROWLESS)?);
         }
-        // No event tells of a file that has turned up.
-        doubtful.extend(hopeless.iter().filter(|id| self.store.blobs().has(id)));
         candidates.extend(&hopeless);
         for id in candidates {
             let is_stale = chores.rewritten.contains(&id) && self.is_stale(&snapshot, id)?;
@@ -680,7 +759,7 @@ impl Exchange {
         let mut state = self.state.lock();
         self.review_peers_scopes(&mut state);
         let must_offer_again = std::mem::take(&mut state.has_ignored_receipt);
-        let mut offered = Vec::new();
+        let (node, mut offered) = (state.node, Vec::new());
         for id in Vec::from_iter(state.links.keys().copied()) {
             if must_offer_again {
                 state.link(id).offered.clear();
@@ -694,7 +773,7 @@ impl Exchange {
                 relayed.idle_reviews < RELAY_LIFE_REVIEWS
             });
             for offer in link.offers.all() {
-                if has_new_backup || offer.first_keeper.is_none() || offer.is_orphan {
+                if has_new_backup || offer.first_keeper != Some(node) {
                     offered.push(offer.blob);
                 }
             }

@@ -68,15 +68,4 @@ impl Exchange {
         let is_shown = document.is_here() && shown.any(|(blob, _)| blob == id);
         Ok((is_shown && snapshot.loss_id(id)?.is_none()).then_some(reference.dot))
     }
-
-    /// How many files in this node's custody are not yet on two keepers, or one and its latest backup.
-    pub fn unsafe_files(&self, _is_leaving: bool) -> Result<u64> {
-        self.finish_scan()?;
-        self.catch_up()?;
-        self.review_keepers();
-        let mut state = self.state.lock();
-        state.make_offers(true);
-        let custody = &state.custody;
-        Ok((custody.owed.len() + custody.reached.len() + custody.missed.len()) as u64)
-    }
 }

@@ -38,6 +38,8 @@ pub(super) struct Want {
     pub write: Option<(ColumnId, Version)>,
     /// Whether the author will never answer, so that any tablet's copy is worth asking for.
     pub is_author_gone: bool,
+    /// Whether no row is expected to refer to it, so that any depot may have it.
+    pub is_old_name: bool,
     /// The id of this node's latest question.
     pub search: u64,
     /// The question to which the author has signed that it lacks the blob.
@@ -96,6 +98,12 @@ impl Want {
     /// Whether a row here has referred to the blob while it was wanted.
     pub(super) fn had_row(&self) -> bool {
         !self.scopes.is_empty()
+    }
+
+    /// False if it is wanted only by an old name, or since it `is_offered`.
+    pub(super) fn may_be_for_rows(&self, is_offered: bool) -> bool {
+        let awaits_rows = |fetch: &Arc<Fetch>| matches!(fetch.purpose, Purpose::RowsOf(_));
+        !(is_offered || self.is_old_name) || self.fetches().iter().any(awaits_rows)
     }
 
     /// Whether the author has answered the latest question by signing that it lacks the blob.
@@ -195,7 +203,8 @@ impl Want {
     ) -> bool {
         // The bytes may have stayed with a depot of a scope that the row has left, and its cells here do not say which.
         let has_moved = self.scopes.iter().any(|it| !id.row.row.is_born_in(*it));
-        let holds_row = link.holds_any(&self.scopes) || (has_moved && link.is_depot);
+        let holds_row =
+            link.holds_any(&self.scopes) || ((has_moved || self.is_old_name) && link.is_depot);
         let is_author = self.author == Some(link.peer);
         let has_no_author_to_ask =
             self.is_author_gone || (keeper.is_some() && self.author == keeper);
@@ -246,6 +255,7 @@ impl State {
             author: None,
             write: None,
             is_author_gone: false,
+            is_old_name: false,
             search: number,
             denied_search: None,
             is_asked_again: false,
@@ -347,6 +357,7 @@ impl State {
                     keeper,
                     author: want.author,
                     write: want.write,
+                    is_old_name: want.is_old_name,
                 }));
             }
         }
@@ -465,8 +476,11 @@ impl State {
             // The author is asked all the same, since its denial holds only for one question.
             let is_author = want.author == Some(link.peer);
             // A regional keeper may have refused a blob that it has, for a move that it had not heard of.
-            let will_tell =
-                keeps_everything && link.role.is_keeper && link.holds_everything() && !is_author;
+            let will_tell = keeps_everything
+                && link.role.is_keeper
+                && link.holds_everything()
+                && !is_author
+                && !want.is_old_name;
             // A silent peer's answer would be to the old question, and would not count.
             let is_stale = matches!(answer, Answer::Lacks | Answer::Awaited);
             !is_stale || (will_tell && *answer == Answer::Lacks)
