@@ -311,6 +311,19 @@ pub(crate) fn would_restore(old: &Value, new: &Value) -> bool {
     !is_same_blob && !blobs.verify(&id).unwrap_or(false)
 }
 
+/// Stores the `bytes` of the attachment `old`, which this node lacks, and has them delivered. False if it is no attachment.
+pub(crate) fn resupply(old: &Value, bytes: &Value) -> Result<bool> {
+    let (Value::Large(large), Some((_, id))) = (old, stored_blob(old)) else {
+        return Ok(false);
+    };
+    let source = Source::of(large);
+    if source.is_attachment {
+        let untagged = &cell::to_vec(bytes)[1..];
+        source.blobs.resupply(id, untagged).map_err(from_store)?;
+    }
+    Ok(source.is_attachment)
+}
+
 /// The committed blob that a lazy value is read from.
 fn stored_blob(value: &Value) -> Option<(&Blobs, BlobId)> {
     let Value::Large(large) = value else {

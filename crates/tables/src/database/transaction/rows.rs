@@ -98,8 +98,8 @@ fn let_go_of_bytes(table: &Table, values: &mut [Value], stand_ins: Vec<(usize, V
 }
 
 /// An application that writes back what it read has not changed a large value, so `new` gets the old
-/// one. But if that is lost or damaged here, the same bytes are its repair, and must be written like
-/// any others. Returns the positions of those.
+/// one. But if that is lost or damaged here, the same bytes are its repair. An ordinary value travels
+/// only with its cell, and must then be written like any other. Returns the positions of those.
 fn reuse_large_values(
     old: &[Value],
     new: &mut [Value],
@@ -115,6 +115,7 @@ fn reuse_large_values(
             continue;
         }
         match new.load(context) {
+            Ok(bytes) if large::resupply(old, &bytes)? => new.clone_from(old),
             Ok(bytes) => {
                 *new = bytes;
                 restored.push(position);
