@@ -7,7 +7,7 @@ from steps_photos import ATTACH, FORGETFUL, MB, PROMPT, SCOPE, TABLE, count, dig
 
 @case("wrong", "PROM-71")
 def deleted_photograph_is_listed_as_lost_until_the_delete_arrives(f, removal="DELETE FROM photos WHERE id = 1"):
-    """The author has deleted the row and freed the file. The delete is in a transaction whose large value takes over a minute to send."""
+    """The author has deleted the row and lost the file. The delete is in a transaction whose large value takes over a minute to send."""
     depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=FORGETFUL)
     set_mode(tablet, "rows")
     take(tablet, [1])
@@ -15,7 +15,7 @@ def deleted_photograph_is_listed_as_lost_until_the_delete_arrives(f, removal="DE
     go_offline(tablet)
     [old_file] = files(tablet)
     tablet.run([f"INSERT INTO photos (id, region, note) VALUES (2, 1, '{jpeg(2, 5 * MB).hex()}'); {removal}"])
-    f.require(until(lambda: not old_file.exists(), 60), "set-up: the file was not freed")
+    old_file.unlink()
     set_mode(tablet, "all")
     tablet.heal(Profile(0.5, 20, 0))
     f.expect(not (found := until(lambda: listed(depot), 20)), f"not-lost: {found}")

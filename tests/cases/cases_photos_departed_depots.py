@@ -2,7 +2,7 @@
 import time
 
 from cases_photos_distant_keepers import let_go, owes_them_again
-from rig import by_hand, case, expected_failure, until
+from rig import case, until
 from steps_photos import delivered, set_mode
 
 
@@ -25,11 +25,9 @@ def revoke_a_bystander(f, mode):
     f.expect(until(lambda: delivered(tablet), 30), "reached_depot: it stays false, although the keeper has every photograph")
 
 
-@expected_failure
-@by_hand("it waits for over half a minute")
 @case("stuck", "TOOLS-434")
 def tablet_that_syncs_only_rows_ignores_the_departure_of_another_regions_depot(f):
-    """That depot never held the tablet's scope. The tablet owes its photographs again, and makes no offers in this mode."""
+    """That depot never held the tablet's scope. The tablet makes no offers in this mode, so it must know who has signed."""
     revoke_a_bystander(f, "rows")
 
 

@@ -186,7 +186,7 @@ def tablet_keeps_what_was_replaced_in_another_scope(f):
 
 @case("stuck", "PHOTO-53")
 def author_never_evicts_what_was_replaced_in_another_scope(f):
-    """A tablet's rows leave it, and all photographs but one are removed where it cannot hear of that. It needs the room, and must let just those go."""
+    """A tablet's rows leave it, and all photographs but one are removed where it cannot hear of that. It needs the room, and must let them go once they are safe."""
     depot = f.add("depot", flags=PROMPT)
     depot.run([TABLE, SCOPE, ATTACH])
     tablet = f.add("tablet", [depot], (1,), ["--attachments-mb", "0", *PROMPT])
@@ -196,8 +196,9 @@ def author_never_evicts_what_was_replaced_in_another_scope(f):
     f.sync()
     tablet.stop()
     tablet.start()
-    f.expect(until(lambda: len(files(tablet)) <= 1, 60), f"evicted: the tablet has {len(files(tablet))} files")
-    f.expect([jpeg(0)[:1000] in path.read_bytes() for path in files(tablet)] == [True], "kept: not the one that is still needed")
+    f.expect(not until(lambda: len(files(tablet)) < 4, 3), "kept: the tablet has let go on one receipt")
+    f.require(back_up(f, depot).returncode == 0, "backs-up: it failed")
+    f.expect(until(lambda: not files(tablet), 60), f"evicted: the tablet has {len(files(tablet))} files")
 
 
 def cut_off_amid_values(f):

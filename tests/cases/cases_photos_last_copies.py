@@ -41,7 +41,7 @@ def lose_a_replacement_with_the_log(f, flags):
     log = max((tablet.dir / "rows").glob("*.log"))
     (first,), (_, end) = files(tablet), records(log)[-1]
     assert not retake(tablet, 1, 2)
-    until(lambda: not first.exists(), 120 if flags is FORGETFUL else 5)
+    until(lambda: not first.exists(), 5)
     tablet.kill()
     os.truncate(log, end)
     depot.start()
@@ -50,10 +50,9 @@ def lose_a_replacement_with_the_log(f, flags):
     f.expect((found := read(depot, 1)) in (digest(1), digest(2)), f"kept: neither photograph is left: {found}")
 
 
-@expected_failure
 @case("loss", "PROM-100")
 def photograph_is_lost_with_the_log_that_has_its_replacement(f):
-    """The tablet keeps no history, so it has freed the first one."""
+    """The tablet keeps no history, so only its custody keeps the first one."""
     lose_a_replacement_with_the_log(f, FORGETFUL)
 
 

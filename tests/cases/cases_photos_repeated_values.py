@@ -1,5 +1,5 @@
 """An application saves a whole row, and so repeats its photograph, while another node replaces that."""
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_merges import pause, resume
 
 OLD, NEW = b"old" * 40000, b"new" * 40000
@@ -20,10 +20,8 @@ def save_a_note(f, is_cached):
     f.expect(depot.one("SELECT jpeg FROM photos") == NEW, f"never wins: the repeated photograph has won, and the list has {kinds}")
 
 
-@expected_failure
 @case("wrong", "DRIVER-406")
 def repeated_attachment_that_is_not_cached_never_wins(f):
-    """The tablet takes the bytes for the repair of a lost value, and writes them anew."""
     save_a_note(f, is_cached=False)
 
 

@@ -1,5 +1,5 @@
 """A row leaves a tablet's scope while its attachment is still only there."""
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_photos import ATTACH, PROMPT, SCOPE, TABLE, delivered, digest, files, flip_a_bit, local, read, set_mode, take
 from steps_strict import restart
 
@@ -110,7 +110,6 @@ def photograph_that_was_deleted_while_its_tablet_was_off_outlasts_it(f):
     undo_after_a_wipe(f, depot, tablet.start())
 
 
-@expected_failure
 @case("loss", "CORE-130")
 def deleted_photograph_of_an_unscoped_table_outlasts_its_tablet(f):
     depot, tablet = change_before_the_bytes_come(f, [DELETE], (TABLE, ATTACH))

@@ -1,6 +1,6 @@
 """A photograph that a peer deleted before it was delivered is in one depot's history, or in none."""
 from cases_undo_moved_photos import DELETE, MOVE, UNDO, change_before_the_bytes_come, deliver, undo_after_a_wipe
-from rig import LAN, Link, by_hand, case, expected_failure, until
+from rig import LAN, Link, case, until
 from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, delivered, digest, files, read, set_mode, take
 from steps_strict import restart
 from steps_sync import behind, founder, regional_depot
@@ -26,8 +26,6 @@ def undo_beyond_a_regional_depot(f, statements):
     f.expect(has_come, f"undone: reached_depot() is {delivered(tablet)}, and the files are { {it.name: len(files(it)) for it in f.nodes} }")
 
 
-@by_hand("it waits long for bytes that never come")
-@expected_failure
 @case("loss", "CORE-433")
 def moved_and_deleted_photograph_gets_past_a_regional_keeper(f):
     undo_beyond_a_regional_depot(f, [MOVE, DELETE])
@@ -50,7 +48,6 @@ def deliver_beside_a_new_keeper(f, calls_new):
     undo_after_a_wipe(f, depot, tablet)
 
 
-@expected_failure
 @case("loss", "CORE-433")
 def deleted_photograph_gets_past_a_keeper_that_joined_later(f):
     deliver_beside_a_new_keeper(f, True)
@@ -104,8 +101,6 @@ def undo_on_the_successor(f, is_late):
     f.expect(until(lambda: read(new, 1) == digest(1), 30), f"undone: the revocation gave {state}, and the successor gives {read(new, 1)}")
 
 
-@by_hand("it waits long for bytes that never come")
-@expected_failure
 @case("loss", "CORE-435")
 def photograph_that_was_fetched_for_the_history_outlasts_its_keeper(f):
     undo_on_the_successor(f, True)

@@ -764,7 +764,7 @@ fn two_keepers_that_are_given_limits_do_not_both_evict() {
 }
 
 #[test]
-fn an_attachment_outlives_its_scope_on_its_author_until_it_is_safe_or_deleted() {
+fn an_attachment_outlives_its_scope_on_its_author_until_it_is_safe() {
     let mut fleet = fleet(&["all", "all", "ab"]);
     let [kept, deleted] = [0, 1].map(|n| fleet.photograph(2, 'a', &noise(n, MB), ATTACHMENT));
     fleet.nodes[&2].replica.blobs().set_rows_only(true);
@@ -784,11 +784,11 @@ fn an_attachment_outlives_its_scope_on_its_author_until_it_is_safe_or_deleted() 
     fleet.connect(2, 0);
     fleet.settle_slowly();
     fleet.store(2).collect_blobs().unwrap();
-    assert!(fleet.has(0, kept) && fleet.has(2, kept) && !fleet.has(2, deleted));
+    assert!(fleet.has(0, kept) && fleet.has(2, kept) && fleet.has(2, deleted));
     fleet.connect(1, 0);
     fleet.settle_slowly();
     fleet.store(2).collect_blobs().unwrap();
-    assert!(fleet.has(1, kept) && !fleet.has(2, kept));
+    assert!(fleet.has(1, kept) && !fleet.has(2, kept) && !fleet.has(2, deleted));
     assert_eq!(fleet.store(2).blobs().kept().unwrap(), []);
 }
 

@@ -160,6 +160,8 @@ pub struct Fleet {
     pub now: Instant,
     /// How each node deals with attachments, from its next start on.
     pub blob_configs: BTreeMap<usize, BlobConfig>,
+    /// None at first, or no deleted large value would be freed.
+    pub history_days: u32,
     /// Whether new links take part in their nodes' pools.
     pub pools_links: bool,
     granted: Grants,
@@ -191,6 +193,7 @@ impl Fleet {
             roll,
             now: Instant::now(),
             blob_configs: BTreeMap::new(),
+            history_days: 0,
             pools_links: false,
             granted: Grants::default(),
             regional_depots: Arc::default(),
@@ -264,8 +267,7 @@ impl Fleet {
             clock,
             seed: Some(self.serial),
             key: None,
-            // Or no deleted large value would be freed.
-            history_days: 0,
+            history_days: self.history_days,
             history_bytes: None,
             cut_rows,
             cut_bytes,
@@ -323,6 +325,14 @@ impl Fleet {
     pub fn restart(&mut self, node: usize) {
         self.stop(node);
         self.start(node);
+    }
+
+    /// It restarts every node.
+    pub fn keep_history(&mut self, days: u32) {
+        self.history_days = days;
+        for node in Vec::from_iter(self.nodes.keys().copied()) {
+            self.restart(node);
+        }
     }
 
     pub fn back_up(&mut self, node: usize) {

@@ -3,6 +3,7 @@
 mod blobs;
 mod collection;
 mod costs;
+mod custody;
 mod fleet;
 mod forwarding;
 mod hold_back;

@@ -2,8 +2,9 @@
 //!
 //! Nodes write, overwrite, move and delete them, open each other's, and keep very little. Files are
 //! damaged and collected. At every step a node must have the ordinary values of the rows that it
-//! shows, and an author must have its attachment unless two keepers have had it. In the end every
-//! keeper must have every attachment, and nobody anything that is deleted or not theirs.
+//! shows, and an author must have its attachment unless two keepers have had it. Where a history is kept, that holds
+//! whatever becomes of its row, once another node has had the reference. In the end every keeper must have every attachment,
+//! every node must know that its own are safe, and nobody must have anything that is deleted or not theirs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -40,10 +41,10 @@ pub(super) struct Photographer {
 struct Photo {
     author: usize,
     is_attachment: bool,
-    /// Whether any write of it was as an ordinary value, which goes to every node that has its row.
-    was_ordinary: bool,
-    /// Whether its row has been written again, so that it may rightly be freed.
+    /// Whether its row has been written again.
     is_superseded: bool,
+    /// Whether another node has had its reference. `None` if it has been written more than once.
+    has_left: Option<bool>,
     /// Whether its author's disk has gone back in time or been damaged, which ends the custody.
     is_orphaned: bool,
     /// The keepers that have had it at some time.
@@ -88,6 +89,17 @@ impl Simulation {
                 simulation.fleet.configure(node, None, true);
             }
         }
+        simulation
+    }
+
+    /// Every node keeps a history, and so every keeper the attachments that have no rows.
+    fn photographing_with_history(seed: u64, is_traced: bool) -> Self {
+        let mut simulation = if seed.is_multiple_of(2) {
+            Self::photographing(seed / 2, is_traced)
+        } else {
+            Self::photographing_in_regions(seed / 2, is_traced)
+        };
+        simulation.fleet.keep_history(30);
         simulation
     }
 
@@ -198,8 +210,8 @@ impl Simulation {
         let photo = Photo {
             author: node,
             is_attachment,
-            was_ordinary: !is_attachment || earlier.is_some_and(|it| it.was_ordinary),
             is_superseded: !is_new,
+            has_left: earlier.is_none().then_some(false),
             is_orphaned: earlier.is_some_and(|it| it.is_orphaned || self.troubles.restores),
             keepers: BTreeSet::new(),
         };
@@ -274,8 +286,14 @@ impl Simulation {
 
     fn check_custody(&mut self) {
         self.note_keepers();
-        for (id, photo) in &self.photographer.as_ref().unwrap().photos {
-            if photo.is_attachment && !photo.is_superseded && !photo.is_orphaned {
+        let snapshots = Vec::from_iter((0..NODES.len()).map(|it| self.fleet.store(it).snapshot()));
+        for (id, photo) in &mut self.photographer.as_mut().unwrap().photos {
+            if photo.has_left == Some(false) && self.fleet.history_days > 0 {
+                let mut others = (0..NODES.len()).filter(|it| *it != photo.author);
+                photo.has_left = Some(others.any(|it| snapshots[it].refers_to(id).unwrap()));
+            }
+            let is_owed = !photo.is_superseded || photo.has_left == Some(true);
+            if photo.is_attachment && is_owed && !photo.is_orphaned {
                 assert!(
                     photo.keepers.len() >= 2 || self.fleet.has(photo.author, *id),
                     "node {} has let {id} go, which only {:?} have had",
@@ -353,7 +371,33 @@ impl Simulation {
         for node in 0..NODES.len() {
             self.assert_has_only_its_own(node);
         }
-        self.assert_deleted_photos_are_freed();
+        self.assert_custody_ends();
+        if self.fleet.history_days == 0 {
+            self.assert_deleted_photos_are_freed();
+        }
+    }
+
+    /// With a backup of the first node, every attachment of which there is a sound copy becomes safe.
+    fn assert_custody_ends(&mut self) {
+        for _ in 0..2 {
+            (0..NODES.len()).for_each(|node| _ = self.fleet.unsafe_files(node, false));
+            self.fleet.settle_slowly();
+            self.fleet.note_backup(0);
+            self.fleet.settle_slowly();
+        }
+        // Nobody can tell an author that a write has ended if the write itself was lost.
+        if self.troubles.losses || self.troubles.restores {
+            return;
+        }
+        for node in 0..NODES.len() {
+            let damaged = self.photographer.as_ref().unwrap().damaged.iter();
+            let destroyed = damaged.filter(|(_, id)| !self.fleet.has(0, *id)).count();
+            let files = self.fleet.unsafe_files(node, false);
+            assert!(
+                files <= destroyed as u64,
+                "node {node} has {files} unsafe files"
+            );
+        }
     }
 
     fn assert_deleted_photos_are_freed(&mut self) {
@@ -361,7 +405,6 @@ impl Simulation {
         self.fleet.pass(Duration::from_secs(8 * 24 * 3600));
         self.settle();
         let depot = self.fleet.store(0).snapshot();
-        let has_one_keeper = !(1..NODES.len()).any(|node| self.is_keeper(node));
         // A regional keeper cannot see such an overwrite either, and answers that it has the attachment.
         let is_regional_keeper =
             |node| self.is_keeper(node) && self.role(node) == NodeRole::RegionalDepot;
@@ -372,14 +415,7 @@ impl Simulation {
             for (id, photo) in &self.photographer.as_ref().unwrap().photos {
                 // Nobody can tell an author that a write is obsolete if the write itself was lost.
                 let may_stay = depot.refers_to(id).unwrap() || self.troubles.losses;
-                // An overwrite that the author cannot see may be lost with the only keeper.
-                // A former keeper answers for all that it has, as an author does.
-                // So does a node for an ordinary value that has become an attachment.
-                let has_become_attachment =
-                    photo.was_ordinary && own.blobs(None).any(|it| it.unwrap() == (*id, true));
-                let is_answerable =
-                    node == photo.author || photo.keepers.contains(&node) || has_become_attachment;
-                let is_last_resort = (has_regional_keeper || (has_one_keeper && is_answerable))
+                let is_last_resort = has_regional_keeper
                     && own.refers_to(id).unwrap()
                     && !own.document(id.row).unwrap().is_here();
                 let is_freed = may_stay || is_last_resort || !self.fleet.has(node, *id);
@@ -426,13 +462,17 @@ fn regional_depots_keep_the_photographs_of_their_scopes_and_none_is_lost() {
 }
 
 #[test]
-fn an_overwritten_value_that_had_become_an_attachment_is_freed_on_a_second_keepers_word() {
-    let mut simulation = Simulation::urgent(5565045, false);
-    simulation.run_urgent();
-    assert!(!simulation.is_keeper(1));
-    simulation.fleet.configure(1, None, true);
-    assert!(simulation.is_keeper(1));
-    simulation.fleet.connect(1, 0);
-    simulation.settle();
-    simulation.assert_deleted_photos_are_freed();
+fn custody_follows_the_file_whatever_becomes_of_its_row() {
+    if std::env::var_os("SIDING_SEEDS").is_some() {
+        return run_seeds(Simulation::photographing_with_history);
+    }
+    for seed in 0..12 {
+        let _turn = super::Turn::wait();
+        Simulation::photographing_with_history(seed, false).run();
+    }
+}
+
+#[test]
+fn an_overwritten_value_that_had_become_an_attachment_is_freed_once_it_is_safe() {
+    Simulation::urgent(5565045, false).run_urgent();
 }
