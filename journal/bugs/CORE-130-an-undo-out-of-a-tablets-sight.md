@@ -12,3 +12,5 @@
   Each offer with no row costs a keeper a pass over its wants. None of that was timed.
 - **What is left:** Two kinds are sent only after an undo, and so are listed as `incomplete` if the tablet is wiped first. One is what the tablet itself has removed, which it must be able to free while offline.
   The other is in a row that every node holds, for which only a full depot could answer (`deleted_photograph_of_an_unscoped_table_outlasts_its_tablet`).
+
+**Fixed in 0.6.0,** with CORE-433, and that code is gone: [Custody follows the file](../custody-follows-the-file.md). Both kinds are now owed like any other.

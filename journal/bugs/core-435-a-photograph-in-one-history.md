@@ -9,3 +9,5 @@
 **Not fixed.** Every keeper would have to look for the values of its history. That was not tried.
 
 **Test.** `--case CORE-435` is expected to fail.
+
+**Fixed in 0.6.0** ([Custody follows the file](../custody-follows-the-file.md)), and the case passes. The author goes on offering the file until it is safe, a keeper that leaves or gives up the scope hands it over, and an undo asks for it by its old name.

@@ -1,4 +1,4 @@
-# DRIVER-406: a repeated attachment won (open)
+# DRIVER-406: a repeated attachment won
 
 **Found by** an independent model-run test of clients.
 
@@ -11,3 +11,5 @@ The wrong guess was that another node then has the bytes. An independent model-r
 A fix must keep the bytes in custody without writing the cell.
 
 **Tests.** `--case DRIVER-406` is an expected failure, and `--case TOOLS-433` passes. So does `--case TOOLS-438`, in which that fix made an offline save fail with `58P01`.
+
+**Fixed in 0.6.0,** and all three pass. The statement stores the bytes under the name that the row already has, takes them into custody and writes no cell (`Blobs::resupply`). A rollback does not take that back, which does no harm. An ordinary value that the node has lost is still written anew, since it travels only with its cell.

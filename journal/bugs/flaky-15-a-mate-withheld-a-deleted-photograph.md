@@ -11,3 +11,5 @@
 **Tests.** `--case FLAKY-15`. Its first case failed 6 times of 6 without the fix.
 
 **Cost.** An offer is not signed. So a stolen regional depot and a second stolen node, if they know a file's hash and row, could together read a file that a node holds with neither a row nor custody. No test covers that.
+
+**Closed in 0.6.0** ([Custody follows the file](../custody-follows-the-file.md)). An offer is sealed with the file's own bytes, and a node that has the file checks that (`a_stolen_tablets_offer_gets_a_stolen_depot_no_deleted_file_of_another_scope`). A second gap was seen once: after one failed read the keeper only asked, and the mate searched only for files with rows. It now searches for any that it may pass on. That race has no directed test.

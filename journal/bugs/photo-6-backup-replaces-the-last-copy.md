@@ -17,3 +17,5 @@ A keeper could still not tell an attachment whose file was deleted by hand from 
 and looks each up once after a start. A file that is deleted between its arrival and a crash before its record is written, some milliseconds later, counts as yet to come.
 
 That was found by reading, and has not been reproduced. The keeper then asks for the file again, as for any that has yet to come.
+
+**Closed in 0.6.0.** By reading, the gap was real: the receipt was queued before the record was committed, so the author could count on a file that the keeper took to be yet to come. A keeper now signs only once that record is on disk. A file with no record is then truly still owed (`a_keeper_has_recorded_a_file_by_the_time_it_signs_for_it`).

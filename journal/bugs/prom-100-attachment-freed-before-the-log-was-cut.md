@@ -13,3 +13,5 @@ A folder that is put back from a copy has the old file, and gets no such excuse.
 **Second reading.** The new excuse (7dd683a6) needs all of these: no depot had the attachment, its own author replaced or deleted it, and a cut of that author's log took that very change. The loss must still be listed. It is no wider than the promise.
 
 **What is left.** The loss itself, in `photograph_is_lost_with_the_log_that_has_its_replacement`. It needs `--history-days 0`. In the control, the tablet's history keeps the old file.
+
+**Fixed in 0.6.0** ([Custody follows the file](../custody-follows-the-file.md)). The replaced file stays in custody until it is safe, so the case passes.

@@ -19,3 +19,5 @@ A new keeper's question through a relay that lacks the attachment has the same e
 
 **TOOLS-434** is the cost above, and is expected to fail: in the sync mode `rows`, the departure of another region's depot leaves `reached_depot()` false. To skip depots that never held the tablet's scopes
 would be wrong for a row that has moved to theirs.
+
+**TOOLS-434 is fixed in 0.6.0.** A record now names both signers, so only the loss of one of those makes a file owed again ([Custody follows the file](../custody-follows-the-file.md)).
