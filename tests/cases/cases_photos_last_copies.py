@@ -1,7 +1,7 @@
 """Faults that take every copy of an attachment."""
 import os
 
-from rig import case, expected_failure, listed, until
+from rig import case, listed, until
 from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, back_up, count, delivered, digest, files, read, restore, retake, set_mode, take
 from steps_store import records
 
