@@ -37,9 +37,15 @@ A file that was written and removed with no connection in between is forgotten. 
 It is only a saving, so doubt counts as contact. One trap was found by reading: a backlog goes in steps, and a step shows rows as they were, so a reference can leave long after its delete.
 The first check asked whether any cell with the reference was kept for cuts, and so sent everything: cells are kept whether or not a cut has them.
 
+## Runs
+
+`cases_photos_random_custody.py` wipes each tablet that says it is safe, with one to three keepers, and then undoes every delete. It passed 30 seeds, one of them only after the fix below.
+On 0.5.0, asking `reached_depot()` instead, 2 of 3 seeds lost an old value. The two earlier random loads passed 8 seeds each, and the simulation 80 seeds with a history.
+
 ## Wrong guesses
 
 - When one of two signers was lost, the other's receipt at first still counted. `reached_depot_hears_that_one_keeper_is_restored_and_the_other_lost` failed, since the other was dead and not yet revoked. Both are now asked anew.
+- Examining a blob now pins it, which at first kept the part of a deleted value from being discarded (PHOTO-202's case).
 - The random run's second seed found a stall that the rule does not touch. A reassigned tablet closed its tunnel to the old scope's depot once the rows were handed over, and its own depot may not read that scope's files.
   It now keeps tunnels for the scopes of its orphans too.
 
