@@ -46,7 +46,6 @@ def overwrite_and_delete(f, using):
     f.expect("cracked" in entries(depot), f"kept-or-listed: nobody has seen the late value, and the lists have {entries(depot)}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-500")
 def late_update_of_a_rewritten_column_is_listed_after_a_later_update_and_a_delete(f):
     overwrite_and_delete(f, "note || id")

@@ -288,6 +288,10 @@ pub(crate) fn overwritten_cell(
 /// Whether the delete saw a later write of the same column in another cell. If the column had not been
 /// rewritten meanwhile, that write would have overwritten this one.
 fn is_superseded(catalog: &Catalog, table: Oid, document: &Document, cell: &Cell) -> bool {
+    // Time never ends an edit. Only a writer that has seen it does, and that leaves a mark.
+    if cell.edit.is_some() {
+        return false;
+    }
     catalog.columns_ever(table).any(|(column, _)| {
         let cells = || {
             column

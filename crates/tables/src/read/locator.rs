@@ -214,12 +214,15 @@ impl<'a> Locator<'a> {
         row: &impl CellSource,
         seen: &Document,
     ) -> Result<Option<Location>> {
-        if closing::has_open_rows(self.catalog, table)
-            && let Some(wanted) = self.by_rule(table, id, row, seen)?
-            && self.is_open_at(table, wanted)?
-        {
-            // It keeps its id, so it waits for nobody.
-            return Ok(Some(wanted));
+        if closing::has_open_rows(self.catalog, table) {
+            match self.by_rule(table, id, row, seen) {
+                // It keeps its id, so it waits for nobody.
+                Ok(Some(wanted)) if self.is_open_at(table, wanted)? => return Ok(Some(wanted)),
+                Ok(_) => {}
+                // It is closed for a scope that this node does not hold, and stays until a depot moves it.
+                Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => return Ok(None),
+                Err(error) => return Err(error),
+            }
         }
         if !self.leaving.contains(&table.oid)
             || seen.lacks_ordinary_value(table.key(id), |blob| table.blobs().has(blob))

@@ -14,6 +14,7 @@ use siding_values::Result;
 use super::{LockedRow, Transaction};
 use crate::derive::closing::may_have_closed_rows;
 use crate::errors::{concurrent, from_store};
+use crate::schema::catalog::Oid;
 
 #[derive(Default)]
 pub(super) struct HeldRows {
@@ -74,6 +75,18 @@ impl HeldRows {
         }
     }
 
+    fn require_none_departed(&self, now: &Snapshot) -> Result<()> {
+        if self.first_departed.is_some() {
+            return Err(concurrent("move of a row out of this node's scopes"));
+        }
+        if may_have_closed_rows(now) {
+            for (key, _) in &self.global {
+                require_same_id(now, *key)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Forgets the rows that were not held with the first so many `locks`.
     pub fn roll_back(&mut self, locks: usize) {
         while self.new.pop_if(|(_, it)| *it > locks).is_some() {}
@@ -123,19 +136,37 @@ impl Transaction {
             return Ok(());
         }
         let held = std::mem::take(&mut self.state.lock().held_rows);
-        if held.first_departed.is_some() {
-            return Err(concurrent("move of a row out of this node's scopes"));
-        }
-        let now = self.database().store().snapshot();
-        if may_have_closed_rows(&now) {
-            for (key, _) in held.global {
-                // A row that has been collected may have had a successor.
-                let row = now.document(key).map_err(from_store)?;
-                if row.successor(key).is_some() || !row.has_root() {
-                    return Err(concurrent("move of a row to its scope"));
+        held.require_none_departed(&self.database().store().snapshot())
+    }
+
+    /// To be called before a row of `table` is reported missing. It may be one that the transaction holds, and an
+    /// application does not try again after a broken constraint.
+    pub(super) fn require_held_rows_in(&self, table: Oid) -> Result<()> {
+        let latest = self.latest();
+        let mut state = self.state.lock();
+        let began = state.first_sequence.unwrap_or_default();
+        state.held_rows.look_in(&latest.stored, began);
+        state.held_rows.require_none_departed(&latest.stored)?;
+        drop(state);
+
+        if may_have_closed_rows(&latest.stored)
+            && let Some(log) = latest.writes.get(&table)
+        {
+            for write in log.lock().rows(None, latest.tick) {
+                if !write.is_of_new_row() {
+                    require_same_id(&latest.stored, RowKey::new(TableId(table), write.row))?;
                 }
             }
         }
         Ok(())
     }
+}
+
+fn require_same_id(now: &Snapshot, key: RowKey) -> Result<()> {
+    // A row that has been collected may have had a successor.
+    let row = now.document(key).map_err(from_store)?;
+    if row.successor(key).is_some() || !row.has_root() {
+        return Err(concurrent("move of a row to its scope"));
+    }
+    Ok(())
 }

@@ -76,7 +76,7 @@ impl Transaction {
         }
         let is_there = self.hold_parent(link, key, Wait::Block)?.is_some();
         match (self.sees_parent(link, key)?.unwrap_or(is_there), is_there) {
-            (false, _) => Ok(false),
+            (false, _) => self.require_held_rows_in(link.parent.oid).map(|()| false),
             (true, false) => Err(concurrent("update")),
             (true, true) => {
                 self.remember_parent(key.to_vec(), None);
