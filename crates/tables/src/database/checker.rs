@@ -26,7 +26,6 @@ use crate::conflicts::parentless;
 use crate::conflicts::suspects::{self, local_key};
 use crate::conflicts::verify::{self};
 use crate::derive::StoredSchema;
-use crate::derive::closing::OVERTAKEN;
 use crate::derive::lost_updates::archive;
 use crate::derive::lost_updates::tidying::{self, Tidier};
 use crate::derive::note::Note;
@@ -283,7 +282,7 @@ impl Work {
                 std::iter::from_fn(|| verify::next_batch(&stored, &mut pages).transpose());
             self.report(batches.try_for_each(|pages| {
                 let pages = pages?;
-                self.forward_own_writes(&pages)?;
+                self.claim_own_writes(&pages)?;
                 if *stored.holdings() == ScopeSet::Everything {
                     self.settle_rows(&pages)?;
                 }
@@ -309,25 +308,9 @@ impl Work {
         }
     }
 
-    fn forward_own_writes(&self, pages: &[NotePage]) -> Result<()> {
+    fn claim_own_writes(&self, pages: &[NotePage]) -> Result<()> {
         let notes = pages.iter().flat_map(NotePage::notes);
-        let notes = Vec::from_iter(notes.filter(|it| it.starts_with(&[OVERTAKEN])));
-        if notes.is_empty() {
-            return Ok(());
-        }
-        let database = self.database.get().and_then(Weak::upgrade);
-        let Some(_locks) = database.and_then(|it| moving::forwarding::lock_tables(&it, &notes))
-        else {
-            return Ok(());
-        };
-        let (_settling, stored) = (self.settling.lock(), self.store.snapshot());
-        let mut draft = self.store.draft(&stored);
-        draft.skip_gate();
-        for note in notes {
-            moving::forwarding::forward(&stored, self.store.node(), note, &mut draft)
-                .map_err(from_store)?;
-        }
-        self.store.commit(draft).map(drop).map_err(from_store)
+        moving::claims::claim_own_writes(&self.store, notes).map_err(from_store)
     }
 
     /// Sees to the rows that these pages note as unsettled. Doing so twice does no harm.
@@ -437,7 +420,7 @@ impl Work {
             && let Some(pages) = verify::next_batch(&snapshot.stored, &mut snapshot.stored.notes())?
             && pages[0].number < end
         {
-            self.forward_own_writes(&pages)?;
+            self.claim_own_writes(&pages)?;
             self.settle_rows(&pages)?;
             tidying::archive_noted(&self.store, &pages)?;
             self.check(&snapshot, &pages)?;

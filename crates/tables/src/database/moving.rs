@@ -1,5 +1,6 @@
 //! Taking closed rows to their scopes: the roll call, the move and its rescue. `derive/closing.rs` has the idea.
 
+pub(crate) mod claims;
 pub(crate) mod forwarding;
 pub(crate) mod itinerary;
 mod mover;

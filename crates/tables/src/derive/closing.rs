@@ -34,7 +34,6 @@ use siding_values::{Error, Result, error};
 use super::lost_updates::Columns;
 use super::{StoredSchema, catalog_of, flaws};
 use crate::errors::from_store;
-use crate::schema::catalog::identity::WITNESS_CELLS;
 use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table, stored};
 use crate::schema::keys::{self, Span};
 use crate::schema::layout::{LazyRow, RowBuffers};
@@ -56,6 +55,7 @@ pub(crate) struct Signs {
     pub has_earlier_releases: AtomicBool,
     /// When each table last had a row [noted](Self::note_replaced) for a rescue.
     replaced_at: Mutex<BTreeMap<TableId, Instant>>,
+    pub overtaken: super::overtaken::OvertakenTables,
     pub private_rows: super::private_rows::PrivateRows,
 }
 
@@ -131,42 +131,6 @@ impl Signs {
             out.delete(&entry());
         }
     }
-}
-
-/// The tag of the notes of `moving/forwarding.rs`.
-pub(crate) const OVERTAKEN: u8 = b'w';
-
-/// The sign that it leaves in a row.
-pub(crate) const FORWARDED: ColumnId = ColumnId(WITNESS_CELLS.start + 1);
-
-/// Notes a row of the global scope if a merge may have moved it without some writes that it had here. A node that the
-/// move has waited for knew of the rule before.
-pub(crate) fn note_overtaken(
-    key: RowKey,
-    (then, old): (&Catalog, &Document),
-    (now, new): (&Catalog, &Document),
-    out: &mut Derived,
-) -> bool {
-    let has_rule = |it: &Catalog| {
-        it.table(key.table.0)
-            .is_some_and(|it| it.scope != ScopeRule::Global)
-    };
-    let was_open = || match old.is_visible() {
-        true => table_if_closed(then, key, old).is_none(),
-        false => !has_rule(then),
-    };
-    let is_overtaken = !new.is_visible()
-        && old.scope() == Some(ScopeId::GLOBAL)
-        && old.cell(ColumnId::SUCCESSOR).is_none()
-        && (new.cell(ColumnId::SUCCESSOR).is_some() || !new.has_root())
-        && has_rule(now)
-        && (was_open() || super::flaws::outside_tables(now, key.table.0, new).is_some());
-    if is_overtaken {
-        let mut note = [&[OVERTAKEN][..], &key.to_bytes()].concat();
-        old.encode(&mut note);
-        out.note(&note);
-    }
-    is_overtaken
 }
 
 pub(crate) fn may_have_closed_rows(stored: &Snapshot) -> bool {

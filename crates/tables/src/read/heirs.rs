@@ -247,7 +247,14 @@ impl Snapshot {
             return Ok(None);
         };
         if let Some(named) = link.parent_named_with_key(child)? {
-            return Ok(parents.contains(&named).then_some(Parent::Row(named)));
+            // A restored node names a row that every node had by the id that it had then.
+            let is_named = |it: &&RowId| {
+                **it == named || (named.is_born_in(ScopeId::GLOBAL) && it.is_same_row(named))
+            };
+            return Ok(match Vec::from_iter(parents.iter().filter(is_named))[..] {
+                [only] => Some(Parent::Row(*only)),
+                _ => None,
+            });
         }
         if parents.is_empty()
             || !self.has_never_had_key(link, followed.row, (id, key), parents[0])?

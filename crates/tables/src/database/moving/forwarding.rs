@@ -1,174 +1,231 @@
-//! Taking a node's own late writes of a row to the row's successor.
+//! Taking late writes of a row to the row's successor. A full depot does that for each [claim](super::claims).
 //!
-//! A move does not wait for a restored, cloned or revoked node, so such a node may write a row under an id that it has left.
-//! That is listed. No depot can apply it: every tablet can write the old id, and cells are not signed. But the author knows
-//! its own writes. When it hears of the move it repeats them on the successor, if it holds that, and leaves a sign there.
-//! A depot then ends the entry.
+//! The cells keep their versions and their edits, so they merge as if the row had not moved, and two depots that both
+//! forward one make the same write. What their author has since written to the successor is
+//! [a series of its own](crate::derive::overtaken::editor_of), so neither ends the other.
 //!
-//! ```text
-//! | 'w' | table: 4 | row id: 16 | the document before the merge |     the author's note
-//! ```
+//! The writes are listed under the old id meanwhile. Forwarding leaves a sign in the successor, and that ends the entries.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::time::Duration;
 
-use siding_store::{Cell, ColumnId, Document, NodeId, Result, RowKey, Snapshot, WriteSet};
+use siding_members::{Member, Roster};
+use siding_store::{Cell, ColumnId, Document, RowKey, ScopeId, Snapshot, Version, WriteSet};
+use siding_values::Result;
 
-use super::rescue::decode;
+use super::claims::{self, Claim};
 use crate::derive::catalog_of;
-use crate::derive::closing::{FORWARDED, OVERTAKEN};
-use crate::schema::catalog::ScopeRule;
+use crate::derive::overtaken::FORWARDED;
+use crate::errors::{from_members, from_store};
 use crate::schema::scopes;
-use crate::{Database, Isolation, TableLock, Transaction, Wait};
 
-/// How long the forwarding waits for the node's own writers. After that the writes stay listed.
-const PATIENCE: Duration = Duration::from_millis(500);
-
-/// Keeps the node's sessions from writing the tables of these notes. One that had read a row before the forwarding would
-/// replace the forwarded cells as their own author, and so unlisted.
-pub(crate) fn lock_tables(database: &Arc<Database>, notes: &[&[u8]]) -> Option<Transaction> {
-    let connection = database.connect();
-    connection.interrupt().set_lock_timeout(Some(PATIENCE));
-    let transaction = connection.begin(Isolation::ReadCommitted);
-    let tables = notes
-        .iter()
-        .filter_map(|it| Some(decode(OVERTAKEN, it)?.0.table.0));
-    for table in BTreeSet::from_iter(tables) {
-        transaction
-            .lock_table(table, TableLock::Exclusive, Wait::Block)
-            .ok()?;
-    }
-    Some(transaction)
-}
-
-/// For the author: forwards the writes in `note`, if it is such a note. Doing so twice does no harm.
-pub(crate) fn forward(
+/// Forwards the writes that the `record` with this `key` claims, as far as its author has the right to them.
+pub(crate) fn apply_claim(
     stored: &Snapshot,
-    node: NodeId,
-    note: &[u8],
+    key: RowKey,
+    record: &Document,
     draft: &mut WriteSet,
 ) -> Result<()> {
-    let Some((key, former)) = decode(OVERTAKEN, note) else {
+    let Some(claim) = Claim::read(stored.fleet(), record) else {
         return Ok(());
     };
-    let mut former = Document::decode(former)?;
-    former.join(updates_since_merge(stored, node, key, &former)?);
-    let own = own_writes(stored, node, &former)?;
-    let Some(last) = own.iter().copied().max_by_key(|it| it.version) else {
+    let author = Roster::new(stored).member(claim.author);
+    let Some(author) = author.map_err(from_members)? else {
         return Ok(());
     };
-    let Some(new_key) = stored.visible_successor(key)? else {
+    let mut is_needed_after_a_restore = false;
+    for (old_key, hashes) in &claim.rows {
+        let found = stored.visible_successor(*old_key).map_err(from_store)?;
+        if let Some(new_key) = found
+            && let Some(row) = forward(stored, &author, (new_key, hashes), draft)?
+        {
+            is_needed_after_a_restore |= row.scope().is_none_or(|it| !author.holdings.contains(it));
+            end_entries_of(stored, new_key, &row, draft)?;
+        }
+    }
+    if is_needed_after_a_restore {
         return Ok(());
+    }
+    draft.delete(key, record, &[]).map_err(from_store)
+}
+
+/// Writes the cells with these `hashes` to the row `key`, from wherever they are listed. Returns what the row becomes.
+fn forward(
+    stored: &Snapshot,
+    author: &Member,
+    (key, hashes): (RowKey, &BTreeSet<u128>),
+    draft: &mut WriteSet,
+) -> Result<Option<Document>> {
+    let mut row = stored.document(key).map_err(from_store)?;
+    let scope = row.scope().expect("a visible row has a scope");
+    let (mut cells, mut blobs) = (Vec::new(), Vec::new());
+    for (old_key, grave) in stored.graves_under_other_ids(key).map_err(from_store)? {
+        for cell in grave.proven_cells() {
+            if is_clients_write(cell) && hashes.contains(&claims::hash(cell)) {
+                blobs.extend(cell.blob(old_key));
+                cells.push(Cell {
+                    scope,
+                    ..cell.clone()
+                });
+            }
+        }
+    }
+    // An erasure would empty a column of a row that lives on.
+    if cells.iter().all(|it| it.column != ColumnId::DELETED) {
+        cells.retain(|it| !it.erased);
+    }
+    let Some(last) = cells.iter().max_by_key(|it| it.version).cloned() else {
+        return Ok(None);
     };
-    let mut successor = stored.document(new_key)?;
-    let scope = successor.scope().expect("a visible row has a scope");
-    // Then it has these writes already, or later ones whose edits and tallies would clash with them.
-    let is_as_new =
-        |it: &Cell| it.version.author == last.version.author && it.version >= last.version;
-    if successor.all_cells().any(is_as_new) {
-        return Ok(());
+    if !may_write(stored, author, (key, &row), &cells) {
+        return Ok(None);
     }
 
-    if own.iter().any(|it| it.column == ColumnId::DELETED) {
-        // What the delete had not seen stays, and is listed.
-        let insert = former.cell(ColumnId::LOCATION).map(|it| it.version);
-        let was_seen = |cell: &Cell| {
-            let erased = former.cell(cell.column).map(|it| it.version);
-            [erased, insert].contains(&Some(cell.version))
-        };
-        successor.retain(|cell| !cell.column.is_user() || was_seen(cell));
-        draft.delete(new_key, &successor, &stored.schema().key_columns(key.table))?;
-    } else {
-        // A new parent would need a new location too.
-        if let Some(table) = catalog_of(stored).table(key.table.0)
-            && matches!(table.scope, ScopeRule::Parent(_))
-            && let mut deciding = scopes::deciding_columns(table).iter()
-            && deciding.any(|at| {
-                own.iter()
-                    .any(|it| it.column == table.columns[*at].storage.cell && it.edit.is_some())
-            })
-        {
-            return Ok(());
-        }
-        // The cells keep their versions and their marks of what they replaced, so they merge as if the row had not moved.
-        let copy = former.copy_for(scope, |column| own.iter().any(|it| it.column == column));
-        let blobs = Vec::from_iter(copy.all_cells().filter_map(|cell| Some(cell.blob(key)?.0)));
-        let _pins = Vec::from_iter(blobs.iter().map(|blob| stored.blob_store().pin(*blob)));
-        if !blobs.iter().all(|blob| stored.blob_store().has(blob)) {
-            return Ok(());
-        }
-        for blob in blobs {
-            draft.copy_blob(blob, new_key)?;
-        }
-        draft.adopt(new_key, copy)?;
+    let files = stored.blob_store();
+    let _pins = Vec::from_iter(blobs.iter().map(|(blob, _)| files.pin(*blob)));
+    // An attachment's bytes may follow its cell. Those of any other value must go with it.
+    if (blobs.iter()).any(|(blob, is_attachment)| !is_attachment && !files.has(blob)) {
+        return Ok(None);
     }
-    let sign = Cell {
-        scope,
+    for (blob, _) in blobs.iter().filter(|(blob, _)| files.has(blob)) {
+        draft.copy_blob(*blob, key).map_err(from_store)?;
+    }
+
+    cells.push(Cell {
         column: FORWARDED,
         erased: true,
         value: Default::default(),
-        seal: None,
         edit: None,
-        ..last.clone()
-    };
-    draft.adopt(new_key, Document::from_cells(vec![sign]))
-}
-
-/// The node's updates that `former` lacks. A commit that was checked before the merge can land on the old id after it.
-///
-/// A delete there does not count, since that is also how an entry is dismissed or archived.
-fn updates_since_merge(
-    stored: &Snapshot,
-    node: NodeId,
-    key: RowKey,
-    former: &Document,
-) -> Result<Document> {
-    let grave = stored.document(key)?;
-    let own = own_writes(stored, node, &grave)?;
-    let changes = own.iter().filter(|it| it.is_change());
-    let mut updates = BTreeSet::from_iter(changes.map(|it| it.version.transaction()));
-    for cell in former.all_cells() {
-        updates.remove(&cell.version.transaction());
-    }
-    let is_late = |it: &&Cell| it.column.is_user() && updates.contains(&it.version.transaction());
-    Ok(Document::from_cells(
-        own.into_iter().filter(is_late).cloned().collect(),
-    ))
-}
-
-fn own_writes<'a>(stored: &Snapshot, node: NodeId, row: &'a Document) -> Result<Vec<&'a Cell>> {
-    let mut own = Vec::new();
-    for cell in row.all_cells() {
-        let is_write = cell.column == ColumnId::DELETED || cell.column.is_user() && !cell.erased;
-        if is_write && stored.is_local_write(node, row, cell)? {
-            own.push(cell);
+        ..last
+    });
+    let mut change = Document::from_cells(cells);
+    row.join(change.clone());
+    let keep = stored.schema().key_columns(key.table);
+    for cell in row.columns() {
+        if !cell.erased && row.was_seen_by_delete(cell) {
+            change.join_cell(cell.erasure(scope, &keep));
         }
     }
-    Ok(own)
+    draft.adopt(key, change).map_err(from_store)?;
+    Ok(Some(row))
 }
 
-/// For a full depot: ends the entries that the row `key` has under other ids, as far as their writes have reached it.
+fn is_clients_write(cell: &Cell) -> bool {
+    match cell.column {
+        ColumnId::DELETED => cell.version > Version::YIELDING,
+        ColumnId::SUCCESSOR | ColumnId::YIELDED => false,
+        column => column.is_user(),
+    }
+}
+
+/// A holder of the row's scope could make these writes anyway. Any other member may make them if it has had the row, but
+/// not choose its scope: it could then fetch every row that was ever on all nodes, with an old copy of its folder.
+fn may_write(
+    stored: &Snapshot,
+    author: &Member,
+    (key, row): (RowKey, &Document),
+    cells: &[Cell],
+) -> bool {
+    let (Some(table), Some(root), Some(scope)) = (
+        catalog_of(stored).table(key.table.0),
+        row.cell(ColumnId::LOCATION),
+        row.scope(),
+    ) else {
+        return false;
+    };
+    if author.shut_out.is_some() || scope == ScopeId::LOCAL {
+        return false;
+    }
+    let decides_scope = |cell: &Cell| {
+        let mut deciding = scopes::deciding_columns(table).iter();
+        let is_of_column = |at: &usize| {
+            let column = &table.columns[*at];
+            let mut cells = column.storage.history.cells(column.oid);
+            column.generated.is_some() || cells.any(|(it, _)| it == cell.column)
+        };
+        cell.may_win() && !cell.erased && deciding.any(is_of_column)
+    };
+    let has_had_row = author.joined_at < root.version.time.micros;
+    author.holdings.contains(scope) || (has_had_row && !cells.iter().any(decides_scope))
+}
+
+/// Ends the entries whose writes have been forwarded, for the row `key` or for the one that it was listed for.
 pub(crate) fn end_entries(
     stored: &Snapshot,
     key: RowKey,
     row: &Document,
     draft: &mut WriteSet,
 ) -> Result<()> {
-    let Some(sign) = row.cell(FORWARDED) else {
+    if !row.is_deleted() || !key.row.is_born_in(ScopeId::DEPOTS) {
+        return end_entries_of(stored, key, row, draft);
+    }
+    // Each batch of late writes is listed under a further id, so the successor's may lie any number of steps back.
+    let mut earlier = key;
+    loop {
+        if let Some(found) = stored.visible_successor(earlier).map_err(from_store)? {
+            let row = stored.document(found).map_err(from_store)?;
+            return end_entries_of(stored, found, &row, draft);
+        }
+        earlier.row = earlier.row.after_steps(u32::MAX).born_in(ScopeId::DEPOTS);
+        if stored.document(earlier).map_err(from_store)?.is_empty() {
+            return Ok(());
+        }
+    }
+}
+
+/// Ends the entries that the row `key` has under other ids, as far as their writes have reached it.
+fn end_entries_of(
+    stored: &Snapshot,
+    key: RowKey,
+    row: &Document,
+    draft: &mut WriteSet,
+) -> Result<()> {
+    let (Some(_), Some(scope)) = (row.cell(FORWARDED), row.scope()) else {
         return Ok(());
     };
     let has_come = |cell: &Cell| {
-        let mut cells = row.all_cells().filter(|it| it.column == cell.column);
-        // The author may have overwritten it since.
-        cell.version.author == sign.version.author && cell.version <= sign.version
-            || cells.any(|it| it.version == cell.version && it.value == cell.value)
+        let is_same = |it: &Cell| it.column == cell.column && it.version == cell.version;
+        let is_beaten = |winner: &Cell| cell.edit.is_none() && winner.version > cell.version;
+        row.proven_cells().any(is_same)
+            || row.has_ended(cell)
+            || row.cell(cell.column).is_some_and(is_beaten)
     };
-    for (old_key, mut grave) in stored.graves_under_other_ids(key)? {
-        if row.is_deleted() || !grave.has_unseen_delete() {
-            grave.retain(|cell| !cell.column.is_user() || cell.erased || has_come(cell));
-            draft.delete(old_key, &grave, &stored.schema().key_columns(key.table))?;
+    for (old_key, mut grave) in stored.graves_under_other_ids(key).map_err(from_store)? {
+        if grave.has_unseen_delete() && !row.is_deleted() {
+            continue;
+        }
+        let mut staying = BTreeSet::new();
+        for cell in grave.proven_cells() {
+            if is_listed_value(cell) && (!has_come(cell) || is_authors_only_copy(stored, &grave, cell, scope)?) {
+                staying.insert(claims::hash(cell));
+            }
+        }
+        grave.retain(|cell| !staying.contains(&claims::hash(cell)));
+        if grave.has_unseen_delete() || grave.proven_cells().any(is_listed_value) {
+            let keep = stored.schema().key_columns(key.table);
+            draft.delete(old_key, &grave, &keep).map_err(from_store)?;
         }
     }
     Ok(())
+}
+
+fn is_listed_value(cell: &Cell) -> bool {
+    cell.column.is_user() && !cell.erased && !cell.is_mark()
+}
+
+/// Whether to erase `cell` would leave its author with no copy, since that lacks the successor's `scope`. The write
+/// would then be on this depot alone. So it is left to the mover, which takes it to the depots' scope once it is safe.
+fn is_authors_only_copy(
+    stored: &Snapshot,
+    grave: &Document,
+    cell: &Cell,
+    scope: ScopeId,
+) -> Result<bool> {
+    if cell.scope != ScopeId::GLOBAL {
+        return Ok(false);
+    }
+    let Some(node) = stored.written_by(grave, cell).map_err(from_store)? else {
+        return Ok(true);
+    };
+    let author = Roster::new(stored).member(node).map_err(from_members)?;
+    Ok(author.is_none_or(|it| !it.holdings.contains(scope)))
 }

@@ -528,10 +528,11 @@ impl Transaction {
     pub(super) fn collect_old_ids(&self, tables: &[Oid]) {
         let store = self.database().store();
         let now = store.snapshot();
-        if !tables.is_empty()
-            && is_alone(store).unwrap_or(false)
-            && let Err(error) = now.cutoffs().and_then(|cutoffs| store.collect(&cutoffs))
-        {
+        if tables.is_empty() || !is_alone(store).unwrap_or(false) {
+            return;
+        }
+        closing::Signs::of(&now).overtaken.clear();
+        if let Err(error) = now.cutoffs().and_then(|cutoffs| store.collect(&cutoffs)) {
             tracing::warn!("the rows that were given scopes have left tombstones: {error}");
         }
     }
