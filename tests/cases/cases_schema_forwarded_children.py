@@ -17,10 +17,6 @@ def repoint(f, is_restored):
         restore(f, tablet)
     tablet.run(["UPDATE jobs SET site = 2"])
     tablet.heal()
-    if is_restored:
-        comes_to(f, "listed", depot, "SELECT kind, row_data->>'site' FROM siding.conflicts", [("update_delete", "2")])
-        f.settle()
-        return f.expect(depot.rows("TABLE jobs") == [(10, 1)], "follows: the child has a parent in another scope")
     f.require(until(lambda: depot.rows("TABLE jobs") == [(10, 2)], 60), "set-up: the update was not applied")
     f.sync()
     comes_to(f, "follows", south, "TABLE jobs", [("10", "2")])
@@ -28,7 +24,7 @@ def repoint(f, is_restored):
 
 
 @case("wrong", "CORE-275")
-def child_that_a_restored_tablet_repoints_stays_with_its_parent_and_is_listed(f):
+def child_that_a_restored_tablet_repoints_goes_to_its_new_parents_scope(f):
     repoint(f, True)
 
 

@@ -3,7 +3,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from fleet import connect
-from rig import by_hand, case, expected_failure, listed, until
+from rig import case, listed, until
 from steps_schema import ask
 from steps_sync import back_up, comes_to, restore
 
@@ -41,13 +41,12 @@ def add_in_many_sessions(f, is_racing):
     tablet.heal()
     f.sync()
     comes_to(f, "counted-or-listed-once", depot, BOTH, [(str(sum(totals)),)], 10)
+    comes_to(f, "counted", depot, "SELECT sum(n) FROM jobs", [(str(sum(totals)),)], 10)
     f.note(listed(depot))
 
 
-@by_hand("it needs commits between the move's arrival and the forwarding, which about half of the runs have")
-@expected_failure
 @case("wrong", "CORE-454")
-def racing_additions_are_listed_in_several_running_totals(f):
+def racing_additions_count_once(f):
     add_in_many_sessions(f, is_racing=True)
 
 

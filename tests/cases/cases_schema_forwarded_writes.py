@@ -18,10 +18,12 @@ def write_after_the_move(f, is_collected):
     tablet.run(["UPDATE jobs SET note = 'late' WHERE id IN (1, 8)", "UPDATE jobs SET n = n + 5 WHERE id = 2", "UPDATE jobs SET region = 2 WHERE id = 3",
                 "UPDATE jobs SET note = repeat('large', 20000) WHERE id = 4", "DELETE FROM jobs WHERE id IN (5, 6)"])
     tablet.heal()
-    rows = ["1 1 late 10", "2 1 open 16", "3 2 open 10", "4 1 large 10", "7 1 open 10", "8 2 open 10"]
+    rows = ["1 1 late 10", "2 1 open 16", "3 2 open 10", "4 1 large 10", "7 1 open 10", "8 2 late 10"]
     comes_to(f, "applied", depot, "SELECT concat_ws(' ', id, region, right(note, 5), n) FROM jobs ORDER BY id", [(it,) for it in rows], 15)
-    # The tablet has no right to the row that has gone to another scope.
-    comes_to(f, "listed", depot, "SELECT row_data->>'note' FROM siding.conflicts ORDER BY 1", [("late",), ("unseen",)], 15)
+    # The tablet lacks the scope of row 8, so that entry stays until the write is safe.
+    f.sync()
+    back_up(f, depot)
+    comes_to(f, "listed", depot, "SELECT row_data->>'note' FROM siding.conflicts ORDER BY 1", [("unseen",)], 15)
     comes_to(f, "lost", depot, "SELECT count(*) FROM siding.lost_updates l WHERE l::text LIKE '%earlier%'", [("1",)], 15)
     f.sync()
     for node in f.nodes:

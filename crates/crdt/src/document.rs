@@ -20,6 +20,7 @@ pub mod location;
 pub mod plain;
 pub mod record;
 pub mod rivals;
+pub mod seen;
 pub mod signature;
 
 use std::cmp::Ordering;
@@ -30,6 +31,7 @@ use smallvec::SmallVec;
 
 use crate::document::edit::Edit;
 use crate::document::location::Location;
+use crate::document::seen::SeenWrites;
 use crate::document::signature::CellSignature;
 use crate::ids::{ColumnId, RowKey, ScopeId};
 use crate::stamp::{Dot, Version};
@@ -659,18 +661,16 @@ impl Document {
 
     /// What a delete remembers of the writes that it saw.
     pub fn digests(&self) -> CellValue {
+        self.digests_sparing(&[])
+    }
+
+    /// The same for a delete that leaves the cells `spared` listed. They have been taken out of this row.
+    pub fn digests_sparing(&self, spared: &[Cell]) -> CellValue {
         let beaten = self
             .rivals
             .iter()
             .filter(|cell| (cell.is_change() || cell.is_stub()) && self.has_fragment(cell.scope));
-        let mut digests: SmallVec<[_; 4]> = self
-            .columns()
-            .chain(beaten)
-            .map(|cell| cell.version.digest())
-            .collect();
-        digests.sort_unstable();
-        digests.dedup();
-        CellValue::from_slice(digests.as_flattened())
+        SeenWrites::encode(self.columns().chain(beaten), spared)
     }
 
     /// Whether the row was deleted by a node that had seen this write, or the one that it was converted from.
@@ -682,16 +682,8 @@ impl Document {
             return false;
         }
         let collected = self.value(ColumnId::ROOTLESS).filter(|_| !has_root);
-        let mut lists = self
-            .value(ColumnId::DELETED)
-            .into_iter()
-            .chain(collected)
-            .map(|seen| seen.as_chunks().0);
-        lists.any(|seen| {
-            cell.version
-                .sources()
-                .any(|source| seen.contains(&source.digest()))
-        })
+        let mut lists = self.value(ColumnId::DELETED).into_iter().chain(collected);
+        lists.any(|list| SeenWrites::of(list).contains_source_of(cell))
     }
 
     /// Takes from a row as it was before it was collected the writes that `remains` still lists. The

@@ -175,7 +175,7 @@ pub struct ColumnId(pub u32);
 impl ColumnId {
     /// Where the row was inserted; its value is a [`Location`](crate::Location). Only an insert writes it.
     pub const LOCATION: Self = Self(0);
-    /// Present once the row is deleted, and nothing undoes it. Its value is a digest of each write that the delete saw,
+    /// Present once the row is deleted, and nothing undoes it. Its value is [what the delete saw](crate::SeenWrites),
     /// and then, if the row had moved, three bytes of the scope where it was deleted.
     pub const DELETED: Self = Self(1);
     /// Where the row lives now, if that has ever changed.

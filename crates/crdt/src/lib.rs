@@ -24,6 +24,7 @@ pub use departure::Departure;
 pub use document::edit::{Edit, Role, ScopeTag};
 pub use document::location::Location;
 pub use document::record::Record;
+pub use document::seen::SeenWrites;
 pub use document::signature::{CellSignature, NodeKey, Origin, Signature};
 pub use document::{Cell, CellValue, Document, Item, ROW_BYTES_MAX};
 pub use dot_set::DotSet;

@@ -12,11 +12,11 @@
 //!
 //! It is empty if the row was deleted already, and only what is listed for it has gone to the depots.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use crate::blob_reference::BlobId;
 use crate::document::location::Location;
+use crate::document::seen::SeenWrites;
 use crate::document::{Cell, Document};
 use crate::ids::{ColumnId, RowId, RowKey, ScopeId};
 use crate::stamp::{Dot, Version};
@@ -104,20 +104,10 @@ impl Document {
 
     /// What makes a successor in `scope` as deleted as this row is, by a delete that saw the same writes.
     pub fn delete_for(&self, scope: ScopeId) -> Self {
-        let seen = self
-            .proven_cells()
-            .filter(|it| it.column.is_user() && self.was_seen_by_delete(it));
-        let mut digests = BTreeSet::from_iter(seen.map(|cell| cell.version.digest()));
-        // A digest stands for a whole transaction, of which the delete may have left one listed value.
-        let is_left =
-            |it: &&Cell| it.column.is_user() && !it.erased && !self.was_seen_by_delete(it);
-        for source in self
-            .proven_cells()
-            .filter(is_left)
-            .flat_map(|it| it.version.sources())
-        {
-            digests.remove(&source.digest());
-        }
+        let (seen, mut left): (Vec<_>, Vec<_>) = (self.proven_cells())
+            .filter(|it| it.column.is_user())
+            .partition(|it| self.was_seen_by_delete(it));
+        left.retain(|it| !it.erased);
         let delete = self.cell(ColumnId::DELETED).map(|cell| cell.version);
         let delete = Cell {
             scope,
@@ -125,7 +115,7 @@ impl Document {
             version: delete.unwrap_or(Version::YIELDING).max(Version::YIELDING),
             place: Dot::PENDING,
             erased: false,
-            value: digests.into_iter().flatten().collect(),
+            value: SeenWrites::encode(seen, left),
             seal: None,
             edit: None,
         };

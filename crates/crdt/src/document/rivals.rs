@@ -11,6 +11,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use crate::document::edit::{Edit, Role};
+use crate::document::seen::SeenWrites;
 use crate::document::{Cell, CellValue, Document, Item, find};
 use crate::ids::{ColumnId, ScopeId, WriterId};
 use crate::stamp::Version;
@@ -239,11 +240,8 @@ impl Document {
         let cells = self.proven_cells();
         let mut edits = cells.filter_map(|it| it.edit.filter(|_| it.column == archived.column));
         // A delete erases the value that it shows, and that erasure gives way to the stub.
-        let (seen, _) = self
-            .value(ColumnId::DELETED)
-            .unwrap_or_default()
-            .as_chunks();
-        let was_seen = |cell: &Cell| seen.contains(&cell.version.digest());
+        let seen = SeenWrites::of(self.value(ColumnId::DELETED).unwrap_or_default());
+        let was_seen = |cell: &Cell| seen.contains(cell);
         let is_a_clients = |delete: &Cell| delete.version > Version::YIELDING;
         // Once the stub has been dropped, the erasure stays.
         let is_erased_by_delete = |cell: &Cell| {

@@ -16,7 +16,8 @@ use std::collections::BTreeSet;
 use siding_crdt::provenance::needs_no_link;
 use siding_crdt::rootless::{add_digests, extend_epitaph, has_epitaph, word_on_root};
 use siding_crdt::{
-    Cell, ColumnId, Document, Dot, Location, RowKey, ScopeId, ScopeSet, ScopeTag, TableId, Version,
+    Cell, ColumnId, Document, Dot, Location, RowKey, ScopeId, ScopeSet, ScopeTag, SeenWrites,
+    TableId, Version,
 };
 use siding_disk::Result;
 
@@ -145,13 +146,12 @@ fn erasures(row: &Document, ended: &[Version], key_columns: &[ColumnId]) -> Vec<
         // A key is announced again on purpose, for the late writes to be listed with.
         let keep = if is_winner { key_columns } else { &[] };
         let was_seen = || {
-            let deletes = row
+            let mut deletes = row
                 .cells()
                 .iter()
                 .filter(|it| it.column == ColumnId::DELETED);
-            let mut seen = deletes.flat_map(|it| it.value.as_chunks().0);
             row.was_seen_by_delete(cell)
-                || (!row.has_root() && seen.any(|it| *it == cell.version.digest()))
+                || (!row.has_root() && deletes.any(|it| SeenWrites::of(&it.value).contains(cell)))
         };
         // Nothing carries marks between the fragments of a row that has no location.
         if ended.contains(&cell.version) || was_seen() || (!is_forwarded && row.has_ended(cell)) {

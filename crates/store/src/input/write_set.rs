@@ -33,12 +33,13 @@ use crate::urgent::footprint::Footprint;
 /// A commit with more than this in its values is large, however few rows it has.
 const MEDIUM_BYTES_MAX: usize = 64 << 20;
 
+/// How a delete fares against another node's delete of the same row.
 #[derive(Clone, Copy, PartialEq)]
-enum Delete {
+pub enum Delete {
     Plain,
     /// See [`WriteSet::delete_yielding`].
     Yielding,
-    /// See [`WriteSet::delete_for_refill`].
+    /// The same for a row whose table lives on. The delete names its transaction, so that it can be undone.
     ForRefill,
     /// It only says again what a collected delete said, so nobody may take it for a late one.
     Restated,
@@ -191,6 +192,11 @@ impl WriteSet {
     /// The author of this run's edits.
     pub fn editor(&self) -> WriterId {
         self.editor
+    }
+
+    /// Makes `editor` that of the rows which are written from now on. No other node or run may have it.
+    pub fn edit_as(&mut self, editor: WriterId) {
+        self.editor = editor;
     }
 
     /// The tally in `column` that an [`Assignment::Tally`] would replace, and so must include.
@@ -410,7 +416,7 @@ impl WriteSet {
     /// Deletes the row that the transaction saw as `seen`. The values of `keep` stay, so that a late update can be listed
     /// with the row's key. On a row that is deleted already, this erases the late updates.
     pub fn delete(&mut self, key: RowKey, seen: &Document, keep: &[ColumnId]) -> Result<()> {
-        self.write_delete(key, seen, keep, Delete::Plain)
+        self.delete_sparing(key, (seen, &[]), keep, Delete::Plain)
     }
 
     /// The same for a row whose table is dropped, and which may live on in a copy. It loses to another node's
@@ -421,23 +427,15 @@ impl WriteSet {
         seen: &Document,
         keep: &[ColumnId],
     ) -> Result<()> {
-        self.write_delete(key, seen, keep, Delete::Yielding)
+        self.delete_sparing(key, (seen, &[]), keep, Delete::Yielding)
     }
 
-    /// The same for a row whose table lives on. The delete names its transaction, so that it can be undone.
-    pub fn delete_for_refill(
+    /// Any of those. The cells `spared` have been taken out of `seen`, and stay listed although the delete has seen the
+    /// rest of their transactions.
+    pub fn delete_sparing(
         &mut self,
         key: RowKey,
-        seen: &Document,
-        keep: &[ColumnId],
-    ) -> Result<()> {
-        self.write_delete(key, seen, keep, Delete::ForRefill)
-    }
-
-    fn write_delete(
-        &mut self,
-        key: RowKey,
-        seen: &Document,
+        (seen, spared): (&Document, &[Cell]),
         keep: &[ColumnId],
         kind: Delete,
     ) -> Result<()> {
@@ -452,7 +450,8 @@ impl WriteSet {
         }
         let mut cells = Vec::new();
         if seen.cell(ColumnId::DELETED).is_none() {
-            let mut deleted = self.cell(seen, scope, ColumnId::DELETED, seen.digests());
+            let digests = seen.digests_sparing(spared);
+            let mut deleted = self.cell(seen, scope, ColumnId::DELETED, digests);
             if seen.has_moved() {
                 deleted.value.extend(tag_of_delete_in(scope));
             }
@@ -663,7 +662,7 @@ impl WriteSet {
         let mut gone = seen.clone();
         gone.remove_late_writes(&remains);
         let key_columns = self.drafted_at.schema().key_columns(key.table);
-        self.write_delete(key, &gone, &key_columns, Delete::Restated)
+        self.delete_sparing(key, (&gone, &[]), &key_columns, Delete::Restated)
     }
 
     /// The link that proves a move of the row to the scope `to`.

@@ -25,8 +25,8 @@ use siding_crdt::document::location::{RANK_STEP_LEN, is_drag, is_location_in};
 use siding_crdt::provenance::{Mover, needs_no_link, unsigned_link};
 use siding_crdt::rootless::word_on_root;
 use siding_crdt::{
-    Cell, ColumnId, Dependency, Document, Dot, Link, Location, RowKey, ScopeId, ScopeSet, TableId,
-    Version,
+    Cell, ColumnId, Dependency, Document, Dot, Link, Location, RowKey, ScopeId, ScopeSet,
+    SeenWrites, TableId, Version,
 };
 use siding_disk::Result;
 use smallvec::SmallVec;
@@ -374,10 +374,7 @@ fn erasures_of_old_values(document: &Document, home: ScopeId) -> Vec<(Cell, &Cel
 /// but they may be left only in a scope that the row was moved to. Nodes which lack that scope would list it.
 /// Its erasures may also be lost with their depot, if the delete has come only by way of an old scope.
 fn erasures_of_seen_writes(now: &Snapshot, key: RowKey, document: &Document) -> Vec<Cell> {
-    let (seen, _) = document
-        .value(ColumnId::DELETED)
-        .unwrap_or_default()
-        .as_chunks();
+    let seen = SeenWrites::of(document.value(ColumnId::DELETED).unwrap_or_default());
     let at_home = document
         .scope()
         .and_then(|home| document.cell_in(home, ColumnId::DELETED));
@@ -388,9 +385,7 @@ fn erasures_of_seen_writes(now: &Snapshot, key: RowKey, document: &Document) -> 
         .into_iter()
         .filter(|cell| cell.is_change());
     for cell in document.columns().filter(|cell| !cell.erased).chain(edits) {
-        if seen.contains(&cell.version.digest())
-            && (is_stood_in_for || document.was_seen_by_delete(cell))
-        {
+        if seen.contains(cell) && (is_stood_in_for || document.was_seen_by_delete(cell)) {
             erasures.push(cell.erasure(cell.scope, &now.schema().key_columns(key.table)));
         }
     }

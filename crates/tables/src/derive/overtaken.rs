@@ -6,13 +6,15 @@
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
-use siding_store::{ColumnId, Derived, Document, RowId, RowKey, ScopeId, TableId, WriterId};
+use siding_store::{
+    ColumnId, Derived, Document, RowId, RowKey, ScopeId, Snapshot, TableId, WriterId,
+};
 
-use super::closing::table_if_closed;
+use super::closing::{Signs, table_if_closed};
 use super::flaws;
 use super::note::Note;
 use crate::schema::catalog::identity::WITNESS_CELLS;
-use crate::schema::catalog::{Catalog, ScopeRule};
+use crate::schema::catalog::{Catalog, Oid, ScopeRule};
 
 /// The tag of a note with a row's late writes.
 pub(crate) const OVERTAKEN: u8 = b'w';
@@ -28,10 +30,6 @@ pub(crate) const FORWARDED: ColumnId = ColumnId(WITNESS_CELLS.start + 1);
 pub(crate) struct OvertakenTables(Mutex<BTreeSet<TableId>>);
 
 impl OvertakenTables {
-    pub fn contains(&self, table: TableId) -> bool {
-        self.0.lock().contains(&table)
-    }
-
     /// For a node that has no peer, and has moved the rows itself.
     pub fn clear(&self) {
         self.0.lock().clear();
@@ -104,14 +102,29 @@ fn with_late_writes<'a>(
     (lists_writes || may_be_swept).then_some(old)
 }
 
-/// The author of the edits that a run, whose `editor` this is, makes to `row` in a table where it has been overtaken.
+/// The [authors](siding_store::Edit::author) of this run's edits in one table.
 ///
-/// A run numbers its edits of each row from 1, and may have edited this row's predecessor. Those edits will be forwarded
-/// here. If they had the same author, the one series would end the other, and a sum would lose it.
-pub(crate) fn editor_of(row: RowId, editor: WriterId) -> WriterId {
-    if row.is_born_in(ScopeId::GLOBAL) {
-        return editor;
+/// A run numbers its edits of each row from 1. If it has been overtaken, its edits of a row's predecessor will be
+/// forwarded to that row. With one author the one series would end the other, and a sum would lose it.
+pub(crate) struct Editors {
+    pub usual: WriterId,
+    is_overtaken: bool,
+}
+
+impl Editors {
+    pub fn new(stored: &Snapshot, table: Oid, usual: WriterId) -> Self {
+        let is_overtaken = (Signs::of(stored).overtaken.0.lock()).contains(&TableId(table));
+        Self {
+            usual,
+            is_overtaken,
+        }
     }
-    let (series, _) = row.to_parts();
-    WriterId(RowId::named(&[&editor.0.to_be_bytes(), &series.to_be_bytes()]).0 as u64)
+
+    pub fn of(&self, row: RowId) -> WriterId {
+        if !self.is_overtaken || row.is_born_in(ScopeId::GLOBAL) {
+            return self.usual;
+        }
+        let (series, _) = row.to_parts();
+        WriterId(RowId::named(&[&self.usual.0.to_be_bytes(), &series.to_be_bytes()]).0 as u64)
+    }
 }

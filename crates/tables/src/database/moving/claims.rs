@@ -43,7 +43,10 @@ impl Claim {
     pub fn read(fleet: FleetId, record: &Document) -> Option<Self> {
         let claim: Self = postcard::from_bytes(record.value(RECORD)?).ok()?;
         let message = signed_message(fleet, &claim.rows);
-        claim.signature.is_by(claim.author, &message).then_some(claim)
+        claim
+            .signature
+            .is_by(claim.author, &message)
+            .then_some(claim)
     }
 }
 

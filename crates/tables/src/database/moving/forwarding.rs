@@ -2,7 +2,7 @@
 //!
 //! The cells keep their versions and their edits, so they merge as if the row had not moved, and two depots that both
 //! forward one make the same write. What their author has since written to the successor is
-//! [a series of its own](crate::derive::overtaken::editor_of), so neither ends the other.
+//! [a series of its own](crate::derive::overtaken::Editors), so neither ends the other.
 //!
 //! The writes are listed under the old id meanwhile. Forwarding leaves a sign in the successor, and that ends the entries.
 
@@ -195,7 +195,9 @@ fn end_entries_of(
         }
         let mut staying = BTreeSet::new();
         for cell in grave.proven_cells() {
-            if is_listed_value(cell) && (!has_come(cell) || is_authors_only_copy(stored, &grave, cell, scope)?) {
+            if is_listed_value(cell)
+                && (!has_come(cell) || is_authors_only_copy(stored, &grave, cell, scope)?)
+            {
                 staying.insert(claims::hash(cell));
             }
         }

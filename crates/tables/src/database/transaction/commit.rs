@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use siding_members::Roster;
 use siding_store::{
-    Assignment, Attempt, BlobRef, Cell, CellValue, ColumnId, Document, Location, Receipt, RowId,
-    RowKey, ScopeSet, Successor, TableId, WriteSet,
+    Assignment, Attempt, BlobRef, Cell, CellValue, ColumnId, Delete, Document, Location, Receipt,
+    RowId, RowKey, ScopeSet, Successor, TableId, WriteSet,
 };
 use siding_values::Result;
 
@@ -25,6 +25,7 @@ use crate::conflicts::{self, removals};
 use crate::database::moving::itinerary::Itinerary;
 use crate::derive::flaws;
 use crate::derive::lost_updates::{Columns, repeats};
+use crate::derive::overtaken::Editors;
 use crate::derive::{catalog_of, refreshes};
 use crate::errors::from_store;
 use crate::read::heirs;
@@ -608,8 +609,9 @@ impl Transaction {
                 }
                 document = late.seen_part(key, document)?;
             }
+            let mut spared = Vec::new();
             if flawed.contains(&key) && !matches!(kind, SweepKind::EraseConverted(_)) {
-                document = without_listed_values(catalog_of(seen), key, document);
+                spared = take_listed_values(catalog_of(seen), key, &mut document);
             }
             if is_drop {
                 let is_removed =
@@ -617,13 +619,14 @@ impl Transaction {
                 rows_of_peers += u64::from(authors.has_peers_write(&document, is_removed)?);
             }
             match kind {
-                SweepKind::Delete if may_be_copied && is_dropped => {
-                    draft.delete_yielding(key, &document, &keep)
+                SweepKind::Delete => {
+                    let how = match (may_be_copied, is_dropped) {
+                        (true, true) => Delete::Yielding,
+                        (true, false) => Delete::ForRefill,
+                        (false, _) => Delete::Plain,
+                    };
+                    draft.delete_sparing(key, (&document, &spared), &keep, how)
                 }
-                SweepKind::Delete if may_be_copied => {
-                    draft.delete_for_refill(key, &document, &keep)
-                }
-                SweepKind::Delete => draft.delete(key, &document, &keep),
                 SweepKind::EraseConverted(at)
                     if table.columns[*at]
                         .is_listed(&document.owner(table, key.row), &document)? =>
@@ -656,12 +659,13 @@ impl Transaction {
     }
 }
 
-/// A row without the cells that no query shows as they were written.
-fn without_listed_values(catalog: &Catalog, key: RowKey, document: Document) -> Document {
-    let listed = flaws::listed_cells(catalog, key, &document);
-    let mut cells = document.into_cells();
-    cells.retain(|cell| !listed.contains(&cell.column));
-    Document::from_cells(cells)
+/// Takes the cells out of a row that no query shows as they were written.
+fn take_listed_values(catalog: &Catalog, key: RowKey, row: &mut Document) -> Vec<Cell> {
+    let listed = flaws::listed_cells(catalog, key, row);
+    let cells = std::mem::take(row).into_cells().into_iter();
+    let (taken, rest) = cells.partition(|cell| listed.contains(&cell.column));
+    *row = Document::from_cells(rest);
+    taken
 }
 
 /// Erases these cells of a row that lives on. They keep their times, so that only a later write shows.
@@ -763,6 +767,7 @@ impl RowWriter<'_> {
                     .map_err(from_store)
             })?;
         }
+        let editors = Editors::new(&latest.stored, table.oid, self.draft.editor());
         let mut last = None;
         loop {
             let chunk: Vec<Write> = log
@@ -779,8 +784,10 @@ impl RowWriter<'_> {
                     write,
                     &mut version,
                 )?;
+                self.draft.edit_as(editors.of(write.row));
                 self.write_row(table, write, &version, &keep, &erased)?;
             }
+            self.draft.edit_as(editors.usual);
             if chunk.len() < CHUNK_ROWS {
                 return Ok(());
             }
@@ -861,8 +868,9 @@ impl RowWriter<'_> {
                 seen = late.seen_part(key, seen)?;
             }
             let stored = &self.closed_rows.latest.stored;
+            let mut spared = Vec::new();
             if table.may_have_listed_values(&seen) {
-                seen = without_listed_values(catalog_of(stored), key, seen);
+                spared = take_listed_values(catalog_of(stored), key, &mut seen);
             }
             // No copy has a row that was set aside.
             if let Some((_, cause)) = self.hidden_deletes.get(&write.row)
@@ -871,11 +879,11 @@ impl RowWriter<'_> {
                 seen.retain(|cell| !cell.column.is_user());
                 self.draft.keep_notes();
             }
-            let outcome = if self.is_refilled {
-                self.draft.delete_for_refill(key, &seen, keep)
-            } else {
-                self.draft.delete(key, &seen, keep)
+            let how = match self.is_refilled {
+                true => Delete::ForRefill,
+                false => Delete::Plain,
             };
+            let outcome = self.draft.delete_sparing(key, (&seen, &spared), keep, how);
             return outcome.map_err(from_store);
         }
         if version.changes.is_none() {

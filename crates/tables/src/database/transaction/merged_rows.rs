@@ -11,6 +11,7 @@ use siding_values::Result;
 
 use super::rows::SetColumns;
 use super::{LockedRow, Transaction};
+use crate::derive::overtaken::Editors;
 use crate::errors::{concurrent, from_store};
 use crate::read::overlay::with_columns_of;
 use crate::read::snapshot::Snapshot;
@@ -57,6 +58,7 @@ impl Transaction {
         let followed = Document::from_cells(cells.cloned().collect());
         // A peer may have replaced another session's write already. Only the newest row takes that one into account.
         let editor = self.database().store().draft(&latest.stored).editor();
+        let editor = Editors::new(&latest.stored, table.oid, editor).of(row);
         let number = |cell: &Cell| Some(cell.edit.filter(|it| { it.author } == editor)?.last);
         let ends_unknown_edit = |mark: &&Cell| {
             let known = followed.all_cells().filter(|it| it.column == mark.column);
