@@ -38,6 +38,7 @@ def add_in_many_sessions(f, is_racing):
             has_heard()
         stop.wait(1)
         stop.set()
+    totals = list(totals)
     tablet.heal()
     f.sync()
     comes_to(f, "counted-or-listed-once", depot, BOTH, [(str(sum(totals)),)], 10)

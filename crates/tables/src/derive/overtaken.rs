@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 use siding_store::{
-    ColumnId, Derived, Document, RowId, RowKey, ScopeId, Snapshot, TableId, WriterId,
+    Cell, ColumnId, Derived, Document, RowId, RowKey, ScopeId, Snapshot, TableId, WriterId,
 };
 
 use super::closing::{Signs, table_if_closed};
@@ -47,7 +47,8 @@ impl OvertakenTables {
         if is_unsettled {
             out.note(Note::Unsettled(key).encode(&mut Vec::new()));
         }
-        if old.1.scope() != Some(ScopeId::GLOBAL) || new.1.is_visible() || !may_have_moved(new.1) {
+        let scope = || old.1.scope().or(new.1.scope());
+        if new.1.is_visible() || scope() != Some(ScopeId::GLOBAL) || !may_have_moved(new.1) {
             return is_unsettled;
         }
         // A node that the move has waited for knew that the row was closed.
@@ -59,7 +60,7 @@ impl OvertakenTables {
         if was_open || late.is_some() {
             self.0.lock().insert(key.table);
         }
-        if let Some(row) = late {
+        if let Some(row) = &late {
             let mut note = [&[OVERTAKEN][..], &key.to_bytes()].concat();
             row.encode(&mut note);
             out.note(&note);
@@ -83,23 +84,28 @@ fn may_end_entries(key: RowKey, old: &Document, new: &Document) -> bool {
     has_new_sign || (old.is_empty() && new.is_deleted() && key.row.is_born_in(ScopeId::DEPOTS))
 }
 
-/// If the move may have missed some of the row's writes: the one of its two states that has those.
-fn with_late_writes<'a>(
+/// If the move may have missed some of the row's writes: a document that has those.
+fn with_late_writes(
     key: RowKey,
-    (old, was_open): (&'a Document, bool),
-    (catalog, new): (&Catalog, &'a Document),
-) -> Option<&'a Document> {
+    (old, was_open): (&Document, bool),
+    (catalog, new): (&Catalog, &Document),
+) -> Option<Document> {
     let lists_writes = new.deleters().next().is_some()
         || new.has_beaten_changes()
         || flaws::outside_tables(catalog, key.table.0, new).is_some();
     if may_have_moved(old) {
-        // A commit that was checked before the merge can land on the old id after it.
-        return lists_writes.then_some(new);
+        // A commit that was checked before the merge can land on the old id after it. Its marks cannot be told from those
+        // of the move's delete, which end every edit that lives on in the successor.
+        let is_late = |cell: &&Cell| {
+            !cell.erased && !cell.is_mark() && !old.all_cells().any(|known| known == *cell)
+        };
+        let late = Vec::from_iter(new.all_cells().filter(is_late).cloned());
+        return (lists_writes && !late.is_empty()).then(|| Document::from_cells(late));
     }
     // A depot may have erased the late writes here already, to list them in its own scope.
     let sign = new.cell(ColumnId::SUCCESSOR);
     let may_be_swept = sign.map_or(was_open, |it| it.value.is_empty());
-    (lists_writes || may_be_swept).then_some(old)
+    (lists_writes || may_be_swept).then(|| old.clone())
 }
 
 /// The [authors](siding_store::Edit::author) of this run's edits in one table.

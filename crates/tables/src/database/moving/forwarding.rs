@@ -9,7 +9,9 @@
 use std::collections::BTreeSet;
 
 use siding_members::{Member, Roster};
-use siding_store::{Cell, ColumnId, Document, RowKey, ScopeId, Snapshot, Version, WriteSet};
+use siding_store::{
+    Cell, ColumnId, Document, RowKey, ScopeId, SeenWrites, Snapshot, Version, WriteSet,
+};
 use siding_values::Result;
 
 use super::claims::{self, Claim};
@@ -100,8 +102,9 @@ fn forward(
     let mut change = Document::from_cells(cells);
     row.join(change.clone());
     let keep = stored.schema().key_columns(key.table);
+    let seen = SeenWrites::of(row.value(ColumnId::DELETED).unwrap_or_default());
     for cell in row.columns() {
-        if !cell.erased && row.was_seen_by_delete(cell) {
+        if !cell.erased && seen.contains_source_of(cell) {
             change.join_cell(cell.erasure(scope, &keep));
         }
     }

@@ -116,7 +116,10 @@ impl Transaction {
         let latest = self.latest();
         let parents = latest.parents(&link, &key)?;
         if parents.is_empty() {
-            return Ok(None);
+            return match self.sees_parent(&link, &key)? {
+                Some(true) => Err(concurrent("update")),
+                _ => Ok(None),
+            };
         }
         // If the parent has no place yet, the commit will say why.
         let mut locator = Locator::new(&catalog, &latest, KnownParents::default());
