@@ -140,7 +140,8 @@ def random_late_writes_are_applied_once(f):
     f.sync()
     for node in [depot, second]:
         comes_to(f, "counted-once", node, "SELECT id, n FROM p ORDER BY id", [(str(row), str(totals[row])) for row in living], 30)
-        comes_to(f, "no-false-conflict", node, "SELECT kind, row_data FROM siding.conflicts", [], 30)
+        # The deletes had not seen the rows' regions.
+        comes_to(f, "no-false-conflict", node, "SELECT row_data - 'region' FROM siding.conflicts ORDER BY 1", [(f'{{"id": {row}}}',) for row in sorted(deleted)], 30)
         found = str([answer(node, "SELECT note FROM p"), answer(node, LOST)])
         f.expect(all(found.count(note) >= 1 for note in notes), f"shown-or-listed: {notes} in {found}")
     f.sync()

@@ -1,6 +1,6 @@
 """Late writes beside triggers, checks and scope rules."""
 
-from rig import answer, case, expected_failure, listed, until
+from rig import answer, case, listed, until
 from steps_sync import DEFECTS, TWO_DEFECTS, back_up, comes_to, leave, restore
 from steps_expiry import LOST, PROMPT
 
@@ -57,14 +57,14 @@ def broken_check_that_computes_a_limit_is_listed(f):
     break_a_check_together(f, "SELECT 20 * $1")
 
 
-def leave_a_deleted_parent(f, is_collected):
+def repoint_beside_a_deleted_parent(f, is_collected, parent):
     """The tablet takes the column for a plain one, and so names no row."""
     depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int)", "SELECT siding.set_scope_column('notes', 'id')",
-                           "INSERT INTO notes VALUES (1, 2)", flags=PROMPT * is_collected)
+                           "INSERT INTO defects VALUES (3, 3, 'a')", "INSERT INTO notes VALUES (1, 2)", flags=PROMPT * is_collected)
     other = f.add("other", [depot], (2,))
     f.settle()
     leave(tablet, depot), leave(other, depot)
-    tablet.rows("UPDATE notes SET defect = 1")
+    tablet.rows(f"UPDATE notes SET defect = {parent}")
     other.rows("DELETE FROM defects WHERE id = 2")
     depot.run(["ALTER TABLE notes ADD FOREIGN KEY (defect) REFERENCES defects", "SELECT siding.set_scope_parent('notes', 'defect')"])
     other.heal()
@@ -73,11 +73,27 @@ def leave_a_deleted_parent(f, is_collected):
         f.require(until(lambda: not depot.rows("SELECT FROM siding.collection WHERE scope = '2'"), 60), "set-up: nothing was collected")
     tablet.heal()
     f.sync()
+    return depot, tablet
+
+
+def leave_a_deleted_parent(f, is_collected):
+    depot, tablet = repoint_beside_a_deleted_parent(f, is_collected, 1)
     comes_to(f, "follows", tablet, "TABLE notes", [("1", "1")], 20)
     f.expect(not listed(depot), f"no-false-conflict: the depot has the defects {answer(depot, 'TABLE defects')}, and lists {listed(depot)}")
 
 
-@expected_failure
+@case("held", "SYNC-63")
+def child_of_a_collected_parent_enters_a_new_scope_only_when_dismissed(f):
+    """The depot holds just what it would if the old parent had been renumbered, and a thief of scope 3 had taken its key."""
+    depot, _ = repoint_beside_a_deleted_parent(f, True, 3)
+    third = f.add("third", [depot], (3,))
+    comes_to(f, "listed", depot, "SELECT kind, table_name FROM siding.conflicts", [("foreign_key", "notes")], 20)
+    f.sync()
+    f.expect(not third.rows("TABLE notes"), "stays: the child has gone to a scope that never had it")
+    depot.run(["SELECT siding.dismiss(row_id) FROM siding.conflicts"])
+    comes_to(f, "follows", third, "TABLE notes", [("1", "3")], 20)
+
+
 @case("wrong", "SYNC-63")
 def child_stays_with_a_collected_parent_after_a_second_rule(f):
     leave_a_deleted_parent(f, True)

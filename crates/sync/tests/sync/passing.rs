@@ -490,3 +490,23 @@ fn a_large_held_batch_goes_in_pieces_between_its_holders_own_commits() {
         assert_eq!(fleet.rows(DEPOT), ROWS as u64 + 1 + own);
     }
 }
+
+/// The writer has read the depot's row in b, and a mate that lacks b carries its transaction.
+#[test]
+#[should_panic(expected = "it shows before what it read")] // Open bug: LIMIT-13
+fn a_transaction_comes_after_what_it_read_in_another_scope() {
+    let (depot, writer, mate, reader) = (0, 1, 2, 3);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "a", "ab"]);
+    let [read, written] = ["b", "a"].map(|name| fleet.insert(depot, name, 1)[0]);
+    fleet.sync(reader, depot);
+    fleet.update(depot, &[read], b"closed");
+    fleet.sync(writer, depot);
+    assert!(shows(&fleet, writer, read, b"closed"));
+    fleet.update(writer, &[written], b"diverted");
+    fleet.sync(mate, writer);
+    fleet.sync(reader, mate);
+    assert!(
+        shows(&fleet, reader, read, b"closed") || !shows(&fleet, reader, written, b"diverted"),
+        "it shows before what it read"
+    );
+}

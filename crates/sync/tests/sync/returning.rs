@@ -251,8 +251,19 @@ fn a_tablet_that_got_a_move_from_a_damaged_mate_goes_on_and_is_repaired() {
     }
 }
 
-/// The depot's batch then has so many `other_rows`.
-fn meet_a_damaged_mate(other_rows: usize) {
+#[test]
+#[should_panic(expected = "the row shows the value that it left behind")] // Open bug: SYNC-312
+fn a_row_that_a_damaged_mate_has_lost_never_shows_its_old_values() {
+    let (mut fleet, row) = fleet_after_a_damaged_mate(0);
+    fleet.flights_until(|it| it.store(TABLET).snapshot().document(row).unwrap().is_visible());
+    assert!(
+        shows(&fleet, TABLET, row, b"in z"),
+        "the row shows the value that it left behind"
+    );
+}
+
+/// The tablet has the heads of a row's move and not the row, and has just called the depot. Its batch has so many `other_rows`.
+fn fleet_after_a_damaged_mate(other_rows: usize) -> (Fleet, RowKey) {
     let (second_depot, damaged) = (2, 3);
     let mut fleet = Fleet::new(Tuning::ONE_PIECE, &["all", "ab", "all", "b"]);
     let row = fleet.insert(DEPOT, "a", 1)[0];
@@ -269,8 +280,12 @@ fn meet_a_damaged_mate(other_rows: usize) {
     fleet.restart(damaged);
     fleet.sync(TABLET, damaged);
     fleet.insert(DEPOT, "a", other_rows);
-
     fleet.connect(TABLET, DEPOT);
+    (fleet, row)
+}
+
+fn meet_a_damaged_mate(other_rows: usize) {
+    let (mut fleet, row) = fleet_after_a_damaged_mate(other_rows);
     for _ in 0..5 {
         fleet.settle();
         assert!(fleet.store(TABLET).snapshot().tables_in_doubt().is_empty());

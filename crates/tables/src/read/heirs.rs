@@ -25,6 +25,7 @@
 //! Those protect a child whose location came from its key. A node that has not heard of the scope rule writes a key and no such
 //! location. The child then goes to the row that was named with the key (`schema/parent_notes.rs`). If none was, and it follows
 //! no row that can have had the key, it goes by the key, as it would have if that write had come before the rule.
+//! So it does if the row that it follows is gone, and the key leads back to the scope where it was written.
 
 use siding_store::{
     Cell, ColumnId, Document, Location, RowId, RowKey, ScopeId, ScopeSet, Store, WriteSet,
@@ -256,13 +257,42 @@ impl Snapshot {
                 _ => None,
             });
         }
-        if parents.is_empty()
-            || !self.has_never_had_key(link, followed.row, (id, key), parents[0])?
-        {
+        if parents.is_empty() {
+            return Ok(None);
+        }
+        let goes_by_key = self.has_never_had_key(link, followed.row, (id, key), parents[0])?
+            || (!self.parent_document(link, followed.row)?.is_visible()
+                && self.was_keyed_beside(link, child, parents)?);
+        if !goes_by_key {
             return Ok(None);
         }
         let heir = self.choose_parent(link, parents)?;
         Ok(Some(heir).filter(|it| *it != Parent::Scattered))
+    }
+
+    /// Whether the child's key came after its last move, from an update in the scope where its one parent now lives. An
+    /// impostor there gains nothing, since that scope may take the child back anyway.
+    fn was_keyed_beside(&self, link: &Link, child: &Document, parents: &[RowId]) -> Result<bool> {
+        let ([parent], Some(home)) = (parents, child.scope()) else {
+            return Ok(false);
+        };
+        let there = self.scope_of_parent(link, *parent)?;
+        let (Some(there), Some(moved)) = (there, child.cell_in(home, ColumnId::RELOCATION)) else {
+            return Ok(false);
+        };
+        let is_late_update = |position: &usize| {
+            let column = link.child.columns[*position].storage.cell;
+            let cells = child
+                .cell_in(there, column)
+                .zip(child.cell_in(home, column));
+            cells.is_some_and(|(original, copy)| {
+                original.edit.is_some()
+                    && original.place.writer == original.version.author
+                    && copy.version == original.version
+                    && copy.place != moved.place
+            })
+        };
+        Ok(there != home && link.key.columns.iter().any(is_late_update))
     }
 
     /// Whether a stored `row`, which may be deleted, is known never to have had the `key` of a child. `holder` has it now.
