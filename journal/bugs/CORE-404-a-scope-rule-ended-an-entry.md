@@ -6,5 +6,4 @@
 - **Fix:** That delete names no version of a value that is still listed.
 - **Test:** `--case CORE-404`.
 - **Cost:** One more pass over the cells of each such row. An entry that has already vanished does not come back.
-- **What is left:** The entry also ends if its row moves to another scope and is then deleted. By reading, a client's delete names the insert's version too, and that counts for a copied cell.
-  No fix was built: without that name, a concurrent move's copies of the other values would be listed. `late_insert_stays_listed_when_its_row_is_moved_and_deleted` is expected to fail.
+- **The rest:** The entry also ended if its row was moved and then deleted. Every delete now [names the cells that it spares](../what-a-delete-saw.md), which has replaced the first fix.

@@ -14,3 +14,6 @@ they announce its erasure. A node that had merely lost the row would lack the ma
 
 **What is left.** The stale node lists the write until the next audit with a node that has had it. Until then, all that it has heard is just what it would have heard if nobody had
 overwritten the write, which must then be listed. So it cannot do better, and listing is the safe side.
+
+A second attempt to refute that failed: the stale node could only withhold every such entry until it had met all nodes, and would then hide real losses. It is a limit in docs/guarantees.md.
+`an_overwritten_update_of_a_collected_row_is_listed_only_until_its_node_hears_of_that` runs two histories that the stale node cannot tell apart.

@@ -29,3 +29,5 @@ It now also covers a value of a moved row while the depot lists that very value 
 
 That seed's record still fails for three files whose rows never moved, and seed 1100013 fails likewise. The hash of each such file is in a batch that was still staged on its node, from the seconds before a tablet's folder was emptied.
 A staged batch pins its values, and an interrupted one is given up only after one or 14 days, by a clock that the fault run does not put on. The checker does not excuse that, and it is fixed as [PHOTO-201](photo-201-a-staged-batch-kept-outdated-values.md).
+
+[The values that a row leaves behind](../left-values.md) has a design that would end this too.

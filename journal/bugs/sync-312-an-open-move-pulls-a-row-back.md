@@ -44,3 +44,6 @@ Now no other peer leaves out what a tablet's called-off batch has, and a merge i
 A tablet that meets only the damaged mate still waits until it calls a depot.
 
 **Tests.** `sync/tests/sync/returning.rs`, and the cases of SYNC-312.
+
+**Still open:** the old values that such a row shows until the repair. No proof says that this must be: the tablet could hide the row instead, but would then show its transaction without it.
+`a_row_that_a_damaged_mate_has_lost_never_shows_its_old_values` is expected to fail.

@@ -48,3 +48,11 @@ since it looks just like one that an impostor is drawing away. The same holds if
 **That has no safe fix.** Take a tablet that knows no foreign key, and renumbers a parent from 2 to 1 together with its child. The parent is then deleted and collected, and a stolen tablet makes a row 1.
 The depot holds just what it holds when the child was given to a real row 1. A note of the key from which the location came would not tell them apart either.
 `child_stays_with_a_collected_parent_after_a_second_rule` is expected to fail. `siding.dismiss` moves the child.
+
+## That argument proved too much
+
+It shows that the depot cannot tell the real parent from an impostor. But that matters only if the impostor gains something, and in the open case it did not: the key had been written in the very scope where the new parent lives, and
+that scope may take the child back anyway. Such a child now goes by its key (`was_keyed_beside`), and the case passes.
+
+For a parent in a scope that the child has never been in, the argument stands. Going by whether the key's writer holds that scope does not help, since an honest writer of both scopes may have meant the renumbered parent.
+It is a limit in docs/guarantees.md, with the test `child_of_a_collected_parent_enters_a_new_scope_only_when_dismissed`.
