@@ -5,6 +5,7 @@ import shutil
 
 import psycopg
 
+import steps_photos
 from fleet import free_port
 from rig import answer, case, listed, until
 from steps_expiry import LOST, PROMPT
@@ -69,6 +70,32 @@ def forwarded_addition_outlasts_a_restore_of_the_only_depot(f):
     f.sync()
     restore(f, depot)
     comes_to(f, "counts-once", depot, "SELECT n FROM p", [("5",)])
+
+
+def retake_a_photograph(f, *rules):
+    depot, tablet = f.pair(steps_photos.TABLE, *rules)
+    steps_photos.take(depot, [1], region=3)
+    f.sync()
+    back_up(f, tablet)
+    depot.run(["SELECT siding.set_scope_column('photos', 'region', freeze => true)"])
+    wait_for_move(f, depot)
+    tablet.cut()
+    restore(f, tablet)
+    f.require(not steps_photos.retake(tablet, 1, 2), "set-up: the update failed")
+    tablet.heal()
+    f.sync()
+    comes_to(f, "applied", depot, "SELECT md5(jpeg) FROM photos", steps_photos.digest(2), 30)
+    f.expect(until(lambda: tablet.one("SELECT siding.reached_depot()"), 30), "delivered: the tablet still owes something")
+
+
+@case("wrong", "LIMIT-12")
+def old_copys_large_value_reaches_a_row_of_another_scope(f):
+    retake_a_photograph(f)
+
+
+@case("wrong", "LIMIT-12")
+def old_copys_attachment_reaches_a_row_of_another_scope(f):
+    retake_a_photograph(f, steps_photos.ATTACH)
 
 
 @case("held", "LIMIT-12")

@@ -255,7 +255,13 @@ fn a_tablet_that_got_a_move_from_a_damaged_mate_goes_on_and_is_repaired() {
 #[should_panic(expected = "the row shows the value that it left behind")] // Open bug: SYNC-312
 fn a_row_that_a_damaged_mate_has_lost_never_shows_its_old_values() {
     let (mut fleet, row) = fleet_after_a_damaged_mate(0);
-    fleet.flights_until(|it| it.store(TABLET).snapshot().document(row).unwrap().is_visible());
+    fleet.flights_until(|it| {
+        it.store(TABLET)
+            .snapshot()
+            .document(row)
+            .unwrap()
+            .is_visible()
+    });
     assert!(
         shows(&fleet, TABLET, row, b"in z"),
         "the row shows the value that it left behind"
