@@ -39,7 +39,3 @@ To refuse it is to refuse the restored tablet.
 - **Every node claims its own cells of such a row.** The move's delete leaves marks for the edits that live on in the successor. When a late write came, the mover claimed those marks, and they ended a tally there: 98 of a sum were lost.
   No directed case showed it, and the first seed of the random one did. Marks are now claimed only from the row as it was before the move.
 - **`was_seen_by_delete` tells what a forwarded delete has seen.** It takes a cell at its author's own dot for unseen, and the mover is often that author.
-
-## Runs
-
-RUNS2
