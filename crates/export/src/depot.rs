@@ -18,7 +18,8 @@ const TABLES: &str = "
         UNION SELECT d.oid, b.base, b.modifier FROM pg_type d JOIN domains b ON b.oid = d.typbasetype)
     SELECT c.oid, n.nspname::text, c.relname::text,
            coalesce(array_agg(a.name ORDER BY a.number) FILTER (WHERE a.name IS NOT NULL), '{}'),
-           coalesce(array_agg(a.type ORDER BY a.number) FILTER (WHERE a.name IS NOT NULL), '{}')
+           coalesce(array_agg(a.type ORDER BY a.number) FILTER (WHERE a.name IS NOT NULL), '{}'),
+           coalesce(array_agg(a.number ORDER BY a.number) FILTER (WHERE a.name IS NOT NULL), '{}')
     FROM pg_class c
     JOIN pg_namespace n ON n.oid = c.relnamespace
     LEFT JOIN (

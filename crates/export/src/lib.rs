@@ -8,6 +8,7 @@
 mod depot;
 mod oversized;
 mod replica;
+mod reshape;
 mod table;
 
 use std::time::{Duration, Instant};
@@ -134,7 +135,7 @@ impl Export {
                 .with_context(|| format!("could not copy the rows of {}", table.label()))
         };
         let mut copy_all = || -> Result<()> {
-            let reshaped = replica::reshape(&mut round, &self.tables)?;
+            let reshaped = reshape::reshape(&mut round, &self.tables)?;
             for table in &self.tables {
                 let (label, is_new) = (table.label(), reshaped.contains(&table));
                 let known = changes.as_ref();

@@ -13,6 +13,14 @@ pub(crate) struct Table {
     pub columns: Vec<String>,
     /// The type of each, as SQL.
     pub types: Vec<String>,
+    /// The `attnum` of each on the depot, which a rename keeps. An earlier release's export has left none.
+    pub numbers: Vec<i16>,
+}
+
+pub(crate) struct Column<'t> {
+    pub name: &'t str,
+    pub data_type: &'t str,
+    pub number: Option<i16>,
 }
 
 impl Table {
@@ -24,6 +32,7 @@ impl Table {
             name: row.try_get(2)?,
             columns: row.try_get(3)?,
             types: row.try_get(4)?,
+            numbers: row.try_get(5)?,
         })
     }
 
@@ -46,9 +55,12 @@ impl Table {
         Vec::from_iter(["_row_id".to_owned()].into_iter().chain(columns)).join(", ")
     }
 
-    /// Each column's name and type.
-    pub fn definitions(&self) -> impl Iterator<Item = (&String, &String)> {
-        self.columns.iter().zip(&self.types)
+    pub fn definitions(&self) -> impl Iterator<Item = Column<'_>> {
+        (0..self.columns.len()).map(|place| Column {
+            name: &self.columns[place],
+            data_type: &self.types[place],
+            number: self.numbers.get(place).copied(),
+        })
     }
 }
 
