@@ -9,6 +9,7 @@ mod matching;
 mod query;
 mod query_parser;
 mod rank;
+mod stemming;
 mod tokens;
 pub(crate) mod trigrams;
 pub(crate) mod unaccent;
@@ -21,16 +22,18 @@ pub(crate) use rank::{DEFAULT_WEIGHTS, cover_density, frequency_rank};
 pub(crate) use vector::{Vector, Weight};
 
 use icu_casemap::CaseMapper;
-use icu_properties::CodePointSetData;
-use icu_properties::props::{Alphabetic, GraphemeExtend};
+use icu_properties::props::{Alphabetic, GeneralCategory, GraphemeExtend};
+use icu_properties::{CodePointMapData, CodePointSetData};
 
-/// A combining accent counts as one. A zero-width non-joiner does not.
+/// A combining accent counts as one, and so does a digit that is not ASCII. A zero-width non-joiner does not.
 fn is_letter(character: char) -> bool {
     if character.is_ascii() || character == '\u{200c}' {
         return character.is_ascii_alphabetic();
     }
     CodePointSetData::new::<Alphabetic>().contains(character)
         || CodePointSetData::new::<GraphemeExtend>().contains(character)
+        || CodePointMapData::<GeneralCategory>::new().get(character)
+            == GeneralCategory::DecimalNumber
 }
 
 fn is_letter_or_digit(character: char) -> bool {

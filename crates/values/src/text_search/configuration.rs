@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 use rust_stemmers::{Algorithm, Stemmer};
 
 use super::lowercase;
+use super::stemming::{finnish, french};
 use super::tokens::{Kind, Token, Tokens};
 use super::vector::{Position, Vector, check_size};
 use crate::{Context, Error, Result, error};
@@ -124,6 +125,8 @@ impl SearchConfiguration {
                     .stem(&word.replace('ё', "е"))
                     .into_owned(),
             ),
+            Some(Algorithm::French) => Some(french::stem(&word)),
+            Some(Algorithm::Finnish) => Some(finnish::stem(&word)),
             Some(algorithm) => match Stemmer::create(algorithm).stem(&word).into_owned() {
                 stem if stem.is_empty() => Some(word),
                 stem => Some(stem),
