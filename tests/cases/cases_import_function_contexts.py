@@ -1,5 +1,5 @@
 """What an imported function learns of its owner and its table must stay the same, or be in the import's report."""
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_client import run_import
 from steps_photos import postgres
 from steps_queries import outcome
@@ -38,7 +38,6 @@ def imported_trigger_names_its_partition(f):
     answers_alike_or_is_named(f, f"{PARTITIONS}; {AUDIT}", WRITE, "TG_TABLE_NAME")
 
 
-@expected_failure
 @case("wrong", "DRIVER-238")
 def imported_trigger_names_its_partition_whatever_the_report_says(f):
     answers_alike_or_is_named(f, f"{PARTITIONS}; {AUDIT}", WRITE)

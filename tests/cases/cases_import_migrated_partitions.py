@@ -1,6 +1,6 @@
 """Imported partitions after later migrations, and bounds of digits under the database's collation."""
 from cases_import_partition_views import READINGS, same_after_import
-from rig import case, expected_failure
+from rig import case
 from steps_client import run_import
 from steps_photos import postgres
 from steps_schema import take_schema, two_depots
@@ -12,10 +12,8 @@ def replace_a_column(f, written):
     same_after_import(f, READINGS, steps, "SELECT depth, depth_old FROM readings")
 
 
-@expected_failure
 @case("wrong", "DRIVER-434")
 def write_to_an_imported_partition_follows_a_renamed_column(f):
-    """The view lacks both columns, so the update fails."""
     replace_a_column(f, "readings_2020")
 
 
@@ -65,14 +63,11 @@ def add_on_each_depot(f, is_apart):
     f.expect(part == whole, f"equal: the partition has {part}, and its table {whole}")
 
 
-@expected_failure
 @case("wrong", "DRIVER-439")
 def imported_partition_gains_columns_after_a_fork(f):
-    """It gains none of them."""
     add_on_each_depot(f, True)
 
 
-@expected_failure
 @case("wrong", "DRIVER-439")
 def imported_partition_gains_columns_from_two_depots(f):
     add_on_each_depot(f, False)

@@ -1,6 +1,6 @@
 """An imported partition shows other columns, or other rows, than in PostgreSQL."""
 import psycopg
-from rig import case, expected_failure
+from rig import case
 from steps_client import run_import
 from steps_photos import postgres
 
@@ -29,10 +29,9 @@ ARCHIVING = ["INSERT INTO readings VALUES (1, 2020, 'cracked')",
              "WITH old AS (DELETE FROM readings_2020 RETURNING *) INSERT INTO archive SELECT * FROM old"]
 
 
-@expected_failure
 @case("loss", "DRIVER-404")
 def imported_partition_has_a_column_that_is_added_later(f):
-    """The view keeps the columns of the import, so a job that archives the partition drops the new column's values."""
+    """If the view kept the columns of the import, a job that archives the partition would drop the new column's values."""
     same_after_import(f, READINGS, [MIGRATION, *ARCHIVING], "TABLE archive")
 
 
@@ -66,7 +65,6 @@ def partitions_by_texts_of_digits_are_imported_or_reported(f):
     same_after_import(f, schema, ["DELETE FROM early"], "TABLE visits", "LOCALE_PROVIDER icu ICU_LOCALE 'en-GB'", "public.")
 
 
-@expected_failure
 @case("wrong", "DRIVER-404")
 def imported_partition_gains_several_columns_and_a_plain_view_none(f):
     schema = READINGS + "CREATE VIEW seen AS SELECT * FROM readings_2020; CREATE VIEW whole AS SELECT * FROM readings WHERE id > 0"

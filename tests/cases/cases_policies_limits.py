@@ -2,7 +2,7 @@
 import os
 import subprocess
 
-from rig import Skip, answer, case, expected_failure, fleet, listed, until
+from rig import Skip, answer, case, fleet, listed, until
 from steps_photos import POSTGRES
 from steps_store import flip, salvage, tables
 from steps_strict import restart
@@ -100,10 +100,34 @@ def add_to_a_duplicate(f, rule):
     f.expect((total := depot.one("SELECT sum(qty) FROM used")) == 30, f"each-addition-counts: the total is {total}, and {listed(depot)} is listed")
 
 
-@expected_failure
 @case("wrong", "LIMIT-22")
 def additions_to_a_row_that_is_set_aside_do_not_count(f):
-    add_to_a_duplicate(f, "set_aside")
+    """So a table cannot be given both, in any order."""
+    depot = f.add("depot")
+    total, aside = "SELECT siding.set_merge('used', 'qty', '{}')", "SELECT siding.set_duplicates('used_pkey', 'set_aside')"
+    create = "DROP TABLE IF EXISTS used; CREATE TABLE used (part text PRIMARY KEY, qty int NOT NULL)"
+    for policy in "sum", "sum_or_set":
+        for first, second in (total.format(policy), aside), (aside, total.format(policy)):
+            depot.run([create, first])
+            f.expect((state := depot.state(second)) == "0A000", f"refused: {second} gets {state}")
+    depot.run([create, aside, "ALTER TABLE used DROP CONSTRAINT used_pkey", total.format("sum"), "ALTER TABLE used ADD PRIMARY KEY (part)"])
+    f.expect((rules := answer(depot, "SELECT value FROM siding.rules")) == [("sum",)], f"never-both: the rules are {rules}")
+
+
+@case("held", "LIMIT-22")
+def table_with_a_sum_and_hidden_rows_keeps_both_until_the_advice_is_taken(f):
+    """A dump's label makes what an earlier release could."""
+    depot, tablet = f.pair("CREATE TABLE used (part text, qty int NOT NULL)",
+                           """SECURITY LABEL FOR siding ON TABLE used IS '[["merge", "qty", "sum"], ["duplicates", "used_pkey", "set_aside"]]'""",
+                           "ALTER TABLE used ADD PRIMARY KEY (part)")
+    tablet.cut()
+    for node in depot, tablet, tablet:
+        node.rows("INSERT INTO used VALUES ('bolt', 10) ON CONFLICT (part) DO UPDATE SET qty = used.qty + 10")
+    tablet.heal()
+    f.sync()
+    f.expect(depot.one("SELECT sum(qty) FROM used") == 10 and "20" in str(listed(depot)), f"listed: {listed(depot)}")
+    depot.rows(depot.one("SELECT suggestion FROM siding.advice WHERE object = 'used.qty'"))
+    f.expect((total := depot.one("SELECT sum(qty) FROM used")) == 30, f"each-addition-counts: the total is {total}")
 
 
 @case("held", "LIMIT-22")

@@ -2,7 +2,9 @@
 
 Where a case has the argument `trigger`, `trigger=False` runs the same steps without the cause, and passes."""
 
-from rig import case
+from rig import case, connect
+from steps_photos import postgres
+from steps_queries import outcome, script
 
 
 @case("promise", "SCHEMA-12")
@@ -188,3 +190,32 @@ def tablet_repeats_late_keys_without_an_index(f):
             tablet.start()
         state = tablet.state("INSERT INTO notes SELECT nextval('notes_id_seq') FROM generate_series(1, 100)")
         f.expect(not state, f"no-collision: an insert gets {state}")
+
+
+def own_keys_in_a_share(f, has_counted):
+    """The application gives rows the very keys that a tablet is going to count through."""
+    depot, tablet = f.pair("CREATE TABLE jobs (id serial PRIMARY KEY)", "CREATE TABLE trial (id serial PRIMARY KEY)")
+    first = tablet.one(f"INSERT INTO {'jobs' if has_counted else 'trial'} DEFAULT VALUES RETURNING id")
+    depot.rows(f"INSERT INTO jobs SELECT generate_series({first + has_counted}, {first + 40})")
+    f.sync()
+    states = [tablet.state("INSERT INTO jobs DEFAULT VALUES") for _ in range(50)]
+    f.expect(not any(states), f"serial-keys: {sum(map(bool, states))} of 50 inserts failed")
+
+
+@case("held", "STRICT-130")
+def tablet_passes_over_keys_that_were_loaded_into_its_share(f):
+    own_keys_in_a_share(f, False)
+
+
+@case("held", "STRICT-130")
+def tablet_passes_over_keys_that_a_merge_puts_ahead_of_its_count(f):
+    own_keys_in_a_share(f, True)
+
+
+@case("held", "STRICT-130")
+def keys_that_an_application_puts_ahead_of_its_own_nodes_count_fail_as_in_postgresql(f):
+    _, tablet = f.pair("CREATE TABLE jobs (id serial PRIMARY KEY)")
+    steps = ["INSERT INTO jobs DEFAULT VALUES", "INSERT INTO jobs SELECT max(id) + 1 FROM jobs", *["INSERT INTO jobs DEFAULT VALUES"] * 2]
+    with postgres() as (_, theirs), connect(tablet.port) as ours:
+        script(f, theirs, "CREATE TABLE jobs (id serial PRIMARY KEY)")
+        script(f, ours, *((sql, outcome(theirs, sql)) for sql in steps))

@@ -1,5 +1,5 @@
 """What a collated argument must not do to the function's other parameters."""
-from rig import case, expected_failure
+from rig import case
 from steps_queries import same_as_postgresql
 
 CASELESS = "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)"
@@ -87,10 +87,23 @@ def bytewise_column_does_not_yield_and_a_repeated_clause_prevails(f):
                                              *(f"SELECT seen({it}) FROM t" for it in arguments))))
 
 
-@expected_failure
 @case("wrong", "TOOLS-301")
 def bytewise_domain_does_not_yield_to_another_argument(f):
     same_as_postgresql(
         f, CASELESS, 'CREATE DOMAIN code AS text COLLATE "C"', "CREATE TABLE t (code code, mail text COLLATE caseless)",
         "INSERT INTO t VALUES ('ANN', '')", "CREATE FUNCTION is_ann(text, text) RETURNS bool LANGUAGE plpgsql AS $$BEGIN RETURN $1 = 'ann'; END$$",
         "SELECT is_ann(code, mail) FROM t")
+
+
+@case("wrong", "TOOLS-301")
+def bytewise_text_does_not_yield_after_a_subquery_or_as_a_parameter(f):
+    body = "RETURNS bool LANGUAGE plpgsql AS $$BEGIN RETURN $2 = 'ann'; END$$"
+    calls = ["is_ann(finer, mail) FROM t", "is_ann(code::text, mail) FROM t", "is_ann(plain::code, mail) FROM t", "is_ann(codes[1], mail) FROM t",
+             "is_ann(length(code)::text, mail) FROM t", "is_coded('x', mail) FROM t", "is_coded(plain, mail) FROM t",
+             "is_coded(plain, mail COLLATE caseless) FROM t", "is_ann(x, mail) FROM (SELECT bytes || '' AS x, mail FROM t) s",
+             "is_ann(a.bytes, a.mail), is_ann(b.bytes, b.mail), is_ann(b.plain, b.mail) FROM w a, w b"]
+    same_as_postgresql(
+        f, CASELESS, 'CREATE DOMAIN code AS text COLLATE "C"', "CREATE DOMAIN finer AS code",
+        'CREATE TABLE t (code code, finer finer, codes code[], bytes text COLLATE "C", plain text, mail text COLLATE caseless)',
+        "INSERT INTO t VALUES ('', '', '{a}', '', '', 'ANN')", f"CREATE FUNCTION is_ann(text, text) {body}", f"CREATE FUNCTION is_coded(code, text) {body}",
+        *(f"WITH w AS MATERIALIZED (TABLE t) SELECT {it}" for it in calls))

@@ -1,7 +1,7 @@
 """A dump is restored whose generated column reaches the application's own `unaccent` through another function."""
 import subprocess
 
-from rig import Skip, answer, case, expected_failure
+from rig import Skip, answer, case
 from steps_client import url_of
 from steps_photos import POSTGRES
 
@@ -20,10 +20,9 @@ def restore_slugs(f, name):
     f.expect(done.returncode != 0 or found == answer(depot, "SELECT slug FROM words"), f"equal: the restore succeeded, and has {found}")
 
 
-@expected_failure
 @case("wrong", "TOOLS-436")
 def restore_keeps_an_own_function_that_a_body_calls_by_its_bare_name(f):
-    """The dump's search path is empty, so the name stands for the extension's function."""
+    """The dump's search path is empty, so the name must not stand for the extension's function. PostgreSQL fails too."""
     restore_slugs(f, "unaccent")
 
 

@@ -1,6 +1,7 @@
 """An extension is in a schema of its own, which is not on the search path."""
-from rig import case, expected_failure
+from rig import case
 from steps_photos import postgres
+from steps_queries import same_as_postgresql, session
 
 
 def as_in_postgresql(f, statements, query):
@@ -34,7 +35,6 @@ def delete_a_code(f, schema):
                          "INSERT INTO codes VALUES ('A'), ('a')", "DELETE FROM codes WHERE code = 'a'"], "SELECT code::text FROM codes")
 
 
-@expected_failure
 @case("wrong", "DRIVER-408")
 def citext_that_is_off_the_path_compares_as_text(f):
     delete_a_code(f, "extensions")
@@ -96,3 +96,40 @@ def extension_is_refused_beside_a_function_that_it_would_hide(f):
     depot.run(["CREATE FUNCTION similarity(text, text) RETURNS real RETURN 42", "CREATE FUNCTION unaccent(int) RETURNS int RETURN 1",
                "CREATE EXTENSION unaccent"])
     f.expect((state := depot.state("CREATE EXTENSION pg_trgm")) == "42723", f"refused: it gave {state}")
+
+
+COMPARISONS = ["c = 'a'", "'a' <> c", "c = d", "c < 'a'", "c LIKE 'a'", "c ~ 'a'", "c IN ('a', 'b')", "c NOT IN (d, 'b')", "c BETWEEN 'a' AND 'b'",
+               "c IS DISTINCT FROM d", "nullif(c, 'a') IS NULL", "CASE c WHEN 'a' THEN true ELSE false END", "(c, 1) = (d, 1)", "c = ANY (ARRAY[d])",
+               "ARRAY[c] = ARRAY[d]", "c OPERATOR(extensions.=) 'a'", "coalesce(c, d) = 'a'"]
+OF_QUERIES = ["c IN (SELECT d FROM codes)", "(c, 1) IN (SELECT d, 1 FROM codes)", "(SELECT min(x)::text FROM unnest(ARRAY[d, 'B']) x) = 'a'",
+              "(SELECT count(DISTINCT x) FROM unnest(ARRAY[c, d]) x) = 1"]
+
+
+@case("wrong", "DRIVER-408")
+def citext_compares_by_the_path_of_whoever_wrote_the_comparison(f):
+    statements = ["CREATE SCHEMA extensions", "CREATE EXTENSION citext SCHEMA extensions", "CREATE TABLE log (name text)",
+                  "CREATE TABLE codes (c extensions.citext, d extensions.citext)",
+                  "CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.log VALUES (TG_NAME); RETURN NULL; END'"]
+    paths, reads = ["public", "public, extensions"], []
+    for number, path in enumerate(paths):
+        in_rows, in_queries = (f"ARRAY[{', '.join(it)}]" for it in (COMPARISONS, COMPARISONS + OF_QUERIES))
+        statements += [f"SET search_path = {path}", f"CREATE VIEW view_{number} AS SELECT {in_queries} FROM codes",
+                       f"ALTER TABLE codes ADD made_{number} bool[] GENERATED ALWAYS AS ({in_rows}) STORED",
+                       f"CREATE FUNCTION bound_{number}() RETURNS bool[] RETURN (SELECT {in_queries} FROM codes)",
+                       f"CREATE FUNCTION late_{number}() RETURNS bool[] LANGUAGE sql AS $$SELECT {in_queries} FROM codes$$",
+                       f"CREATE TRIGGER note_{number} AFTER INSERT ON codes FOR EACH ROW WHEN (NEW.c = 'a') EXECUTE FUNCTION note()"]
+        reads += [f"TABLE view_{number}", f"SELECT made_{number}, bound_{number}(), late_{number}() FROM codes"]
+    for path in paths:
+        statements += [f"SET search_path = {path}", "TRUNCATE codes, log", "INSERT INTO codes VALUES ('A', 'a')", *reads, "TABLE log",
+                       *(f"SELECT {it} FROM codes" for it in [*COMPARISONS, *OF_QUERIES, "'a' IN (SELECT c FROM codes)", "'a' = ANY (ARRAY[c])"]),
+                       "SELECT count(*) FROM codes JOIN (SELECT d AS c FROM codes) other USING (c)"]
+    same_as_postgresql(f, *statements)
+
+
+@case("held", "TOOLS-436")
+def function_of_an_extension_off_the_path_is_found_unless_it_has_a_namesake(f):
+    """PostgreSQL finds it in neither case."""
+    session(f, "CREATE SCHEMA extensions", "CREATE SCHEMA own", "CREATE EXTENSION unaccent SCHEMA extensions", ("SELECT unaccent('É')", "E"),
+            "CREATE VIEW shown AS SELECT unaccent('É')", "CREATE TABLE words (word text DEFAULT unaccent('É'))",
+            "CREATE FUNCTION own.unaccent(text) RETURNS text RETURN 'own'", ("SELECT unaccent('É')", "ERROR 42883"),
+            ("TABLE shown", "E"), ("INSERT INTO words DEFAULT VALUES RETURNING word", "E"))

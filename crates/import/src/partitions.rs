@@ -1,4 +1,5 @@
-//! A partitioned table becomes one table, and each of its partitions a view of that.
+//! A partitioned table becomes one table, and each of its partitions a view of that, labelled so that it follows the table's
+//! columns.
 //!
 //! A row is then one document whichever partition it is in, so two nodes that change its key cannot make two of it.
 
@@ -101,7 +102,8 @@ pub(crate) fn add_steps(
         }
         before.insert(place, Step {
             object: format!("partition {sql_name}"),
-            sql: format!("CREATE VIEW {sql_name} AS SELECT {columns} FROM {parent} WHERE {condition} WITH CHECK OPTION"),
+            sql: format!("CREATE VIEW {sql_name} AS SELECT {columns} FROM {parent} WHERE {condition} WITH CHECK OPTION; \
+                SECURITY LABEL FOR siding ON VIEW {sql_name} IS '[[\"partition\"]]'"),
             is_required: false,
         });
         for index in unique_indexes {

@@ -189,7 +189,7 @@ impl Findings {
     pub(crate) fn add_partitioned(&mut self, table: &str, lost: &[String]) {
         let mut reason = "it becomes one plain table, and its partitions views of that. ONLY and tableoid fail on the table, \
             and TRUNCATE on a view. A row that changes its partition fires only the triggers of UPDATE. \
-            TG_TABLE_NAME is the table, whose statement triggers fire for a view too".to_owned();
+            The table's statement triggers fire for a view too. TG_TABLE_NAME is the table for those, and for a row whose partition is left out".to_owned();
         if !lost.is_empty() {
             reason = format!("{reason}. Left out: {}", lost.join(", "));
         }

@@ -5,6 +5,7 @@
 //! refused here, with the same SQLSTATE.
 
 mod call;
+mod citext;
 mod collation;
 mod conflict;
 mod expression;
@@ -129,6 +130,10 @@ pub struct Binder<'a> {
     is_new_expression: bool,
     /// The operands of the expression that is being bound whose collations yield to a COLLATE clause.
     overruled: Vec<*const ast::Expr>,
+    /// The operands that are yet to be bound, and that are compared as `text` if they are `citext`.
+    compared: BTreeSet<*const ast::Expr>,
+    /// The slots without a table's column that [are bytewise](Self::is_bytewise).
+    bytewise_slots: BTreeSet<Slot>,
     uses: Uses,
     /// What is left of [`COPY_ALLOWANCE`].
     copies_left: Cell<usize>,
@@ -191,6 +196,8 @@ impl<'a> Binder<'a> {
             is_in_stored_expression: false,
             is_new_expression: false,
             overruled: Vec::new(),
+            compared: BTreeSet::new(),
+            bytewise_slots: BTreeSet::new(),
             used: parameters.used.as_deref(),
             uses: Uses::default(),
             copies_left: Cell::new(COPY_ALLOWANCE),
@@ -436,7 +443,7 @@ impl<'a> Binder<'a> {
         for column in &mut columns {
             if !matches!(column.expr.kind, ExprKind::Column(slot) if unclaimed.remove(&slot)) {
                 let expr = column.expr.clone().settle(self)?;
-                let slot = self.new_slot(relation, &column.name, expr.ty.clone());
+                let slot = self.new_slot_for(relation, &column.name, &expr);
                 column.expr = self.read(slot);
                 assignments.push((slot, expr));
             }
@@ -465,6 +472,12 @@ impl<'a> Binder<'a> {
             .last()
             .map(|view| view.query.depends_on.as_slice())
             .or(self.used)
+    }
+
+    /// Whether the text that is being bound comes from the schema, so that the search path has no say in what it means.
+    fn has_stored_names(&self) -> bool {
+        self.used_when_stored().is_some()
+            || (self.is_in_stored_expression && !self.is_new_expression)
     }
 
     /// Notes that the statement itself, rather than a view that it reads, names an object.

@@ -5,6 +5,7 @@
 pub(crate) mod flows;
 pub(crate) mod hidden_choices;
 mod same_row;
+pub(crate) mod totals;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -28,6 +28,19 @@ pub trait Host: Context {
     /// Every function with this name, built-in ones included, in the order of the search path.
     fn functions(&self, name: &ast::Name) -> Result<Vec<Arc<Function>>>;
 
+    /// Whether this name must not be taken for an extension's function, in SQL that has not been stored.
+    fn hides_extensions_function(&self, _name: &ast::Name) -> bool {
+        false
+    }
+
+    /// Whether the operators of `citext` are off the search path, for SQL that `is_stored` in the schema or that is not.
+    fn hides_citext(&self, _is_stored: bool) -> bool {
+        false
+    }
+
+    /// Told of each operand that is cast to `text` for that reason.
+    fn note_citext_as_text(&self, _operand: &ast::Expr) {}
+
     /// Writes out the bodies of users' functions in place of their calls, as was done in the expressions of indexes.
     fn inline_functions(&self, expr: &mut siding_values::Expr);
 
@@ -54,6 +67,12 @@ pub trait Host: Context {
         _versions: &[&[Value]],
     ) -> Result<()> {
         Ok(())
+    }
+
+    /// Whether a function, a variable or a trigger's row may have brought the total of this `sum_or_set` column into what the
+    /// running statement assigns to it.
+    fn is_assigned_its_total(&self, _column: Oid) -> bool {
+        false
     }
 
     /// Whether a trigger's `WHEN` condition holds.

@@ -23,6 +23,7 @@ mod statement;
 
 pub use bind::{Calls, Operators, column_name, columns_known_to, record_offset, row_type};
 pub use copying::flows::{Flows, Ingredients};
+pub use copying::totals::{Recipe, TotalFlows};
 pub use execute::Loader;
 pub use explain::ExplainOptions;
 use host::fires;

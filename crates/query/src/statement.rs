@@ -11,7 +11,7 @@ use siding_tables::{Copying, Oid, Showing, Snapshot, Table, TableLock, Wait};
 use siding_values::{Expr, Field, Result, Type, Value, require_computed};
 
 use crate::bind::{Binder, Bound};
-use crate::copying::{self, flows::Flows};
+use crate::copying::{self, flows::Flows, totals::TotalFlows};
 use crate::execute::{Execution, Measurements, WithParameters};
 use crate::explain::{ExplainOptions, Explainer};
 use crate::plan::{Slots, Step, add_reads};
@@ -28,6 +28,7 @@ pub struct Prepared {
     copying: Option<Copying>,
     showing: Option<Showing>,
     flows: OnceLock<Flows>,
+    total_flows: OnceLock<TotalFlows>,
     /// The last used first.
     plans: Mutex<Vec<Arc<Planned>>>,
 }
@@ -119,6 +120,7 @@ impl Prepared {
             copying: copying::of_writes(&bound),
             showing: copying::shown(&bound),
             flows: OnceLock::new(),
+            total_flows: OnceLock::new(),
             bound,
             plans: Mutex::default(),
         }
@@ -255,6 +257,10 @@ impl Prepared {
 
     pub fn flows(&self) -> &Flows {
         self.flows.get_or_init(|| Flows::of(&self.bound))
+    }
+
+    pub fn total_flows(&self) -> &TotalFlows {
+        self.total_flows.get_or_init(|| TotalFlows::of(&self.bound))
     }
 
     /// Whether it reads a relation such as `siding.conflicts`, which can have rows of any table as JSON.

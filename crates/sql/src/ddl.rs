@@ -8,6 +8,7 @@ mod advice;
 mod aggregate;
 mod alter;
 mod bound_body;
+mod citext;
 mod column;
 mod constraint;
 mod default_arguments;
@@ -33,6 +34,7 @@ mod view;
 use std::borrow::Cow;
 
 pub use bound_body::statements;
+pub use citext::CitextMode;
 pub use dependency::contents_of_schema;
 pub use routine::with_arguments;
 use siding_syntax::ast::{self, Definition as Written};

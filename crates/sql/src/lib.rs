@@ -41,6 +41,7 @@ mod functions;
 mod missing;
 mod steps;
 mod system;
+mod totals;
 mod unattended;
 
 pub use activity::Watch;

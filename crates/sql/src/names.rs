@@ -436,6 +436,19 @@ impl Runner {
             .or_else(array_of_rows)
     }
 
+    /// Whether a bare name could as well mean a user's function as an extension's, since neither is on the search path.
+    pub fn is_off_path_beside_a_namesake(&self, name: &Name) -> bool {
+        let catalog = self.catalog();
+        let Some(extension) = extensions::of_own_function(&catalog, &name.name) else {
+            return false;
+        };
+        let path = self.search_path();
+        let mut others = catalog.schemas().filter(|it| !path.contains(&it.oid));
+        name.schema.is_none()
+            && !path.contains(&extension.schema)
+            && others.any(|it| !catalog.functions_named(it.oid, &name.name).is_empty())
+    }
+
     pub fn functions_named(&self, name: &Name) -> Result<Vec<Arc<Function>>> {
         self.check_schema_of(name)?;
         let catalog = self.catalog();
@@ -469,8 +482,13 @@ impl Runner {
         found.sort_by_key(|function| !catalog.precedes_builtin(function.oid));
         // An extension's functions have the place of its schema, or the last if that is not on the path.
         if let Some(extension) = extensions::of_own_function(&catalog, &name.name) {
-            let schemas = self.schemas_for(name)?.into_iter();
-            let earlier = Vec::from_iter(schemas.take_while(|it| *it != extension.schema));
+            let schemas = self.schemas_for(name)?;
+            let earlier = Vec::from_iter(
+                schemas
+                    .iter()
+                    .copied()
+                    .take_while(|it| *it != extension.schema),
+            );
             found.sort_by_key(|it| {
                 !catalog
                     .function(it.oid)

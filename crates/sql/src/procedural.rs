@@ -8,6 +8,7 @@ mod embedded;
 mod hidden_names;
 mod interpreter;
 mod parser;
+mod partitions;
 mod program;
 mod raise;
 pub mod search_trigger;
@@ -34,6 +35,7 @@ use siding_values::{
 
 pub use trigger::{Postponed, TriggerState};
 
+use crate::ddl::CitextMode;
 use crate::memory::{Budget, LARGE_VARIABLE_BYTES};
 use crate::runner::Runner;
 use crate::statement::{Inputs, Results};
@@ -50,6 +52,7 @@ pub struct RoutineCache {
     /// The schema for which `bodies` was last used.
     catalog_version: Cell<u64>,
     conditions: trigger::Conditions,
+    partitions: partitions::Partitions,
 }
 
 type BodyKey = (Oid, Oid, bool);
@@ -107,6 +110,20 @@ fn inputs_among<T: Clone>(routine: &Routine, passed: &[T]) -> Vec<T> {
 /// Whether a caller passes a value for it. CALL has a place for every parameter.
 fn is_passed(routine: &Routine, parameter: &Parameter) -> bool {
     routine.is_procedure || is_input(parameter)
+}
+
+/// The variable in which the body has each argument that is passed. A body in SQL has none for an OUT parameter.
+fn slots_of_arguments(routine: &Routine) -> Vec<Option<usize>> {
+    let has_all = routine.language != "sql";
+    let (mut slots, mut next) = (Vec::new(), 0);
+    for parameter in &routine.parameters {
+        let slot = (has_all || is_input(parameter)).then_some(next);
+        next += usize::from(slot.is_some());
+        if is_passed(routine, parameter) {
+            slots.push(slot);
+        }
+    }
+    slots
 }
 
 /// CALL, as the query that reads the procedure like a function.
@@ -413,6 +430,7 @@ impl Runner {
             cache.bodies.take();
             cache.owned.take();
             cache.authors.take();
+            cache.partitions.forget();
         }
         cache
     }
@@ -537,6 +555,8 @@ impl Runner {
         {
             self.definer.replace(Some(owner.into()));
         }
+        // A body goes by the search path, even if a stored condition has called it.
+        let run = || self.in_citext_mode(CitextMode::ByPath, run).0;
         let outcome = self.trace_call(called, || self.triggers.hiding_transition_tables(run));
         self.definer.replace(outer_definer);
         self.depth.set(self.depth.get() - 1);
@@ -586,7 +606,14 @@ impl Runner {
             self.note_call(&function);
         }
         self.check_author_of(&function)?;
-        self.foreign_if(is_foreign, || self.call_routine(&function, call))
+        let totals = &self.session.totals;
+        let arguments = totals.arguments(function.oid, &slots_of_arguments(&function.routine));
+        let run = || {
+            totals.in_call(function.oid, arguments, || {
+                self.call_routine(&function, call)
+            })
+        };
+        self.foreign_if(is_foreign, run)
     }
 
     fn call_routine(&self, function: &Arc<Function>, call: &Call) -> Result<Value> {
@@ -734,10 +761,10 @@ impl Runner {
             set: false,
         };
         self.apart_from_earlier_calls(|| {
+            let run = || Frame::new(self, &program, "inline_code_block".to_owned(), wanted).run();
+            let totals = &self.session.totals;
             self.nested(None, || {
-                Frame::new(self, &program, "inline_code_block".to_owned(), wanted)
-                    .run()
-                    .map(drop)
+                totals.in_call(0, Default::default(), run).map(drop)
             })
         })
     }

@@ -58,6 +58,7 @@ pub struct Runner {
     pub is_atomic: Cell<bool>,
     /// Whether code is running that someone other than the session's login [may have written](crate::authors).
     pub runs_foreign_code: Cell<bool>,
+    pub citext_mode: RefCell<crate::ddl::CitextMode>,
     /// The owner of the innermost `SECURITY DEFINER` function that is running.
     pub definer: RefCell<Option<Rc<str>>>,
     /// Another's function that has a built-in one's name, and that the client's own code has [called](Self::note_call).
@@ -125,6 +126,7 @@ impl Runner {
             in_stable_function: Cell::new(false),
             is_atomic: Cell::new(false),
             // With no client, all that runs is the schema's.
+            citext_mode: RefCell::default(),
             runs_foreign_code: Cell::new(session.activity.process_id == 0),
             definer: RefCell::default(),
             impostor: RefCell::default(),

@@ -255,6 +255,7 @@ impl Session {
         runner.has_given_up_attempts.set(false);
         runner.forget_snapshot();
         self.state.secrets.borrow_mut().start_afresh();
+        self.state.totals.forget();
         let deadline = runner
             .values()
             .statement_timeout
@@ -281,6 +282,8 @@ impl Session {
         if let Some(runner) = &self.runner {
             runner.relay_warnings();
         }
+        // It keeps the statement's plan, which may be large.
+        self.state.totals.forget();
         output::send_notices(&self.state, client)?;
         client.send(Reply::CommandComplete(tag))
     }

@@ -17,6 +17,7 @@ use crate::privacy::Secrets;
 use crate::procedural::RoutineCache;
 use crate::settings::Values;
 use crate::statement::Statement;
+use crate::totals::Totals;
 use crate::{Engine, Notice};
 
 /// The state of one session. Statements call functions that run statements, so it is shared, and no borrow of it may
@@ -43,6 +44,7 @@ pub struct SessionState {
     pub on_commit: RefCell<BTreeMap<Oid, OnCommit>>,
     pub routines: RoutineCache,
     pub secrets: RefCell<Secrets>,
+    pub totals: Totals,
     /// What its statements draw on, and all that it keeps between them.
     pub memory: Memory,
     pub large_values: RefCell<LargeValues>,
@@ -74,6 +76,7 @@ impl SessionState {
             on_commit: RefCell::default(),
             routines: RoutineCache::default(),
             secrets: RefCell::default(),
+            totals: Totals::default(),
             memory: Memory::new(pool),
             large_values: RefCell::new(LargeValues::new(pool)),
             channels_memory: RefCell::default(),

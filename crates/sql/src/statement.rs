@@ -443,7 +443,7 @@ impl Runner {
         Ok(())
     }
 
-    pub fn check_may_run(&self, plan: &Prepared) -> Result<()> {
+    pub fn check_may_run(&self, plan: &Rc<Prepared>) -> Result<()> {
         if plan.writes() {
             for table in plan.targets() {
                 self.transaction.note_write_attempt(table);
@@ -458,6 +458,7 @@ impl Runner {
         if is_restricted {
             self.check_may_write(command_name(plan.command()))?;
         }
+        self.session.totals.note_plan(plan);
         self.trace_plan(plan)
     }
 
@@ -486,6 +487,7 @@ impl Runner {
             .columns()
             .and_then(<[_]>::first)
             .map_or(Type::TEXT, |column| column.ty.clone());
+        self.session.totals.note_plan(&plan);
         self.trace_plan(&plan)?;
         Ok((plan.evaluate(self, inputs.values, || self.snapshot())?, ty))
     }

@@ -1,9 +1,11 @@
 //! COLLATE. Collations travel in types, which do not say whether a clause has chosen them. That shows only in the syntax.
 
 use siding_syntax::ast::{Expr, Name};
+use siding_tables::catalog::UserType;
 use siding_values::{Category, Coercion, Error, ExprKind, Result, Type, bail};
 
 use super::Binder;
+use crate::plan::Slot;
 
 /// Functions whose result is text with the collation of their arguments.
 const TEXT_FUNCTIONS: &str = "btrim concat concat_ws format initcap left lower lpad ltrim max min regexp_replace repeat replace \
@@ -42,10 +44,51 @@ impl Binder<'_> {
         Ok(operand.collate(Some(&collation), true))
     }
 
-    /// Whether a text is made of a table's column that was declared with `COLLATE "C"` or its like.
+    /// A slot that is to hold `value`, and has its collation.
+    pub(super) fn new_slot_for(
+        &mut self,
+        relation: &str,
+        name: &str,
+        value: &siding_values::Expr,
+    ) -> Slot {
+        let slot = self.new_slot(relation, name, value.ty.clone());
+        if self.is_bytewise(value) {
+            self.bytewise_slots.insert(slot);
+        }
+        slot
+    }
+
+    /// Whether this is a domain that was declared with `COLLATE "C"` or its like, a domain over one, or an array of either.
+    pub(super) fn is_bytewise_domain(&self, ty: &Type) -> bool {
+        if ty.collation().is_some() {
+            return false;
+        }
+        match self.catalog.user_type(ty.oid()) {
+            Some(UserType::Domain(domain)) => {
+                domain.collation.is_some()
+                    || ty
+                        .as_domain()
+                        .is_some_and(|it| self.is_bytewise_domain(&it.base))
+            }
+            _ => ty.element().is_some_and(|it| self.is_bytewise_domain(&it)),
+        }
+    }
+
+    /// Whether a text is made of a column or a domain that was declared with `COLLATE "C"` or its like.
     pub(super) fn is_bytewise(&self, value: &siding_values::Expr) -> bool {
         if !value.ty.is_collatable() || value.ty.collation().is_some() {
             return false;
+        }
+        // A cast to its base can leave no trace of a slot's domain.
+        let is_noted = value.as_column().is_some_and(|slot| {
+            self.bytewise_slots.contains(&slot)
+                || self
+                    .slots
+                    .get(slot)
+                    .is_some_and(|it| self.is_bytewise_domain(&it.ty))
+        });
+        if is_noted || self.is_bytewise_domain(&value.ty) {
+            return true;
         }
         // What only chooses the value has no say in its collation.
         match &value.kind {

@@ -89,8 +89,10 @@ impl Binder<'_> {
             ast::Expr::Row(_) => return self.expression_of_any_collation(expr),
             _ => super::collation::overruled_operands(expr)?,
         };
+        self.mark_compared_operands(expr);
         let outer = std::mem::replace(&mut self.overruled, overruled);
         let bound = self.expression_of_any_collation(expr);
+        let bound = bound.and_then(|it| self.as_text_if_compared(expr, it));
         self.overruled = outer;
         if self.overruled.contains(&std::ptr::from_ref(expr)) {
             return Ok(bound?.collate(None, false));
@@ -175,7 +177,7 @@ impl Binder<'_> {
                 let operands = [self.expression(left)?, self.expression(array)?];
                 let [mut left, array] = self.for_schema_of(operator, operands)?;
                 let element = array.ty.base().element();
-                if operator.schema.as_deref() == Some("pg_catalog")
+                if self.keeps_citext_out(operator)
                     && element.is_some_and(|it| it.base().is(&Type::CITEXT))
                 {
                     left = left.settle(self)?;
@@ -262,49 +264,6 @@ impl Binder<'_> {
                 .map(|bound| self.noted_as_operator(bound, name.position)),
         };
         bound.map_err(at(name.position))
-    }
-
-    /// `citext` and `text` have the same operators in two schemas, so one that is written chooses between them.
-    pub(super) fn for_schema_of(
-        &self,
-        operator: &ast::Name,
-        mut operands: [Expr; 2],
-    ) -> Result<[Expr; 2]> {
-        const OF_CITEXT: &str = "= <> < <= > >= ~ ~* !~ !~* ~~ ~~* !~~ !~~*";
-        let Some(schema) = &operator.schema else {
-            return Ok(operands);
-        };
-        if schema == "pg_catalog" {
-            let [left, right] = operands.map(|it| self.without_citext(it));
-            return Ok([left?, right?]);
-        } else if operands.iter().all(|it| it.ty.is_unknown())
-            && OF_CITEXT.split(' ').any(|it| it == operator.name)
-            && self.catalog.extensions().any(|it| it.name == "citext")
-        {
-            operands[0] = operands[0]
-                .clone()
-                .coerce(&Type::CITEXT, Coercion::Implicit, self)?;
-        }
-        Ok(operands)
-    }
-
-    /// Casts a `citext` to `text`, and likewise the fields of a row that is compared field by field.
-    fn without_citext(&self, operand: Expr) -> Result<Expr> {
-        match operand.kind {
-            ExprKind::Row(fields) if operand.ty.is(&Type::RECORD) => {
-                let fields = fields.into_iter().map(|it| self.citext_as_text(it));
-                Ok(Expr::row(fields.collect::<Result<_>>()?))
-            }
-            _ => self.citext_as_text(operand),
-        }
-    }
-
-    fn citext_as_text(&self, operand: Expr) -> Result<Expr> {
-        if !operand.ty.base().is(&Type::CITEXT) {
-            return Ok(operand);
-        }
-        let text = Type::TEXT.with_collation(operand.ty.collation());
-        operand.coerce(&text, Coercion::Implicit, self)
     }
 
     fn noted_as_operator(&mut self, bound: Expr, position: ast::Position) -> Expr {

@@ -125,8 +125,8 @@ impl Binder<'_> {
             let ty = shared_type([&left.expr.ty, &right.expr.ty].into_iter(), "JOIN/USING")?;
             conditions.push(Expr::binary(
                 "=",
-                left.expr.clone(),
-                right.expr.clone(),
+                self.as_path_compares(left.expr.clone())?,
+                self.as_path_compares(right.expr.clone())?,
                 self,
             )?);
             let convert = |column: Column| match column.expr.ty == ty {

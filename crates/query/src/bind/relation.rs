@@ -130,6 +130,7 @@ impl Binder<'_> {
             name: table.name.clone(),
             query,
             options: Vec::new(),
+            is_partition: false,
         }))
     }
 
@@ -237,6 +238,10 @@ impl Binder<'_> {
                 view.name
             )));
         };
+        // The partition itself keeps nobody from dropping these, so whatever reads it must.
+        for column in self.catalog.later_columns(view.oid) {
+            self.depend_on(column);
+        }
         let levels = std::mem::take(&mut self.levels);
         self.views.push(view.clone());
         let was_in_repeated_view = self.in_repeated_view;

@@ -328,9 +328,8 @@ impl Binder<'_> {
         // The first reference has the query's own slots, so that the query can take its place if it is the only one.
         if references > 1 || matches!(meaning, Meaning::Work { .. }) {
             for column in &mut columns {
-                column.expr = self
-                    .new_column(alias, &column.name, column.expr.ty.clone())
-                    .expr;
+                let slot = self.new_slot_for(alias, &column.name, &column.expr);
+                column.expr = self.read(slot);
             }
         }
         let (slots, trail) = (slots_of(&columns), columns.split_off(columns.len() - added));

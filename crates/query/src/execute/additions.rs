@@ -272,6 +272,6 @@ pub fn own_output<'p>(
 
 pub fn neither_added_nor_set(column: &str) -> Error {
     error!(FEATURE_NOT_SUPPORTED, "cannot tell whether this adds to column \"{column}\" or sets it, which its policy sum_or_set needs")
-        .with_hint("To add, compute from the updated row's own column, or join its alias by a unique key. \
-            To set, compute the value in an earlier statement. Choose between the two in SET itself, by nothing volatile.")
+        .with_hint("To add, compute from the updated row's own column, and not from a total that a function, a variable or a trigger's row has. \
+            Join an alias of the row by a unique key. To set, have the client send the value. Choose between the two in SET itself, by nothing volatile.")
 }

@@ -315,12 +315,22 @@ impl Effects {
             || self.catalog.triggers(table.oid).iter().any(can_change_row)
     }
 
-    /// Inserts a row that the BEFORE triggers have seen.
-    pub fn insert(&mut self, host: &dyn Host, writer: &Writer, new: &mut [Value]) -> Result<RowId> {
-        let start = host.transaction().start_writing();
-        let id = host.transaction().insert(writer.table()?, new, host)?;
-        host.note_stored_row(writer.table()?, id, &[new])?;
-        self.note(host, writer, start, None, Some(new)).map(|()| id)
+    /// Inserts a row that the BEFORE triggers have seen. `None` if a merge has taken its key in one of the `arbiters` of ON CONFLICT.
+    pub fn insert(
+        &mut self,
+        host: &dyn Host,
+        writer: &Writer,
+        arbiters: &[Oid],
+        new: &mut [Value],
+    ) -> Result<Option<RowId>> {
+        let (transaction, table) = (host.transaction(), writer.table()?);
+        let start = transaction.start_writing();
+        let Some(id) = transaction.insert_unless_taken(table, arbiters, new, host)? else {
+            return Ok(None);
+        };
+        host.note_stored_row(table, id, &[new])?;
+        self.note(host, writer, start, None, Some(new))?;
+        Ok(Some(id))
     }
 
     /// False if a trigger skipped the row.
@@ -810,7 +820,8 @@ impl Loader {
             self.row[*position] = default.eval(&[], host)?;
         }
         if self.writer.before(host, None, &mut self.row)? {
-            self.effects.insert(host, &self.writer, &mut self.row)?;
+            self.effects
+                .insert(host, &self.writer, &[], &mut self.row)?;
             self.count += 1;
         }
         Ok(())

@@ -314,7 +314,12 @@ impl<'p> WriteRows<'p> {
                             .or_insert_with(trace);
                     }
                     let column = &table.columns[position];
-                    if is_read.is_none() && column.merge == Some(MergePolicy::SumOrSet) {
+                    let is_in_doubt = || match is_read {
+                        Some(true) => false,
+                        Some(false) => run.session().is_assigned_its_total(column.oid),
+                        None => true,
+                    };
+                    if column.merge == Some(MergePolicy::SumOrSet) && is_in_doubt() {
                         return Err(neither_added_nor_set(&column.name));
                     }
                     is_read != Some(true)
@@ -360,13 +365,19 @@ impl<'p> WriteRows<'p> {
         if !writer.before(run.session(), None, &mut self.row)? {
             return Ok(false);
         }
-        if let Some(on_conflict) = &self.write.on_conflict
-            && let Some(is_written) = self.resolve_conflict(table, on_conflict, run, frame)?
-        {
-            return Ok(is_written);
+        loop {
+            if let Some(on_conflict) = &self.write.on_conflict
+                && let Some(is_written) = self.resolve_conflict(table, on_conflict, run, frame)?
+            {
+                return Ok(is_written);
+            }
+            let inserted =
+                effects(run).insert(run.session(), &writer, &self.arbiters, &mut self.row)?;
+            if inserted.is_some() {
+                return self.show_row(inserted, run, frame).map(|()| true);
+            }
+            run.session().check_interrupt()?;
         }
-        let id = effects(run).insert(run.session(), &writer, &mut self.row)?;
-        self.show_row(Some(id), run, frame).map(|()| true)
     }
 
     /// If the new row conflicts with one that exists, does what ON CONFLICT says, and says whether that wrote it.

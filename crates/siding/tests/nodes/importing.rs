@@ -266,7 +266,8 @@ fn advice_is_printed_and_applied_only_from_a_file_of_rules() {
         site.assert_untouched();
     }
     let rules = "-- The same part.\nSELECT siding.set_duplicates('parts_code_key', 'set_aside');";
-    assert_says(&succeeds(&mut with_rules(rules)), suggestion);
+    let beside_hidden_rows = suggestion.replace("'sum'", "'review'");
+    assert_says(&succeeds(&mut with_rules(rules)), &beside_hidden_rows);
     site.depot
         .expect("SELECT value FROM siding.rules", &["set_aside"]);
 }

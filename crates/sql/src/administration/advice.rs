@@ -46,17 +46,20 @@ pub(super) fn rows(runner: &Runner, snapshot: &Snapshot) -> Result<Vec<Vec<Value
             catalog,
             table,
             new_scope: None,
+            has_sum: table.any_sum().is_some(),
             rows: &mut rows,
         };
         if adviser.per_node_rows() {
             continue;
         }
+        adviser.unlabelled_partitions();
         adviser.keys_across_scopes();
         adviser.size(snapshot)?;
         // Only depots write the others, and they are seldom apart.
         if matches!(table.mode(), None | Some(Mode::Both)) {
             adviser.counters();
             adviser.columns_that_belong_together();
+            adviser.sum_beside_hidden_rows();
             adviser.natural_keys();
         }
     }
@@ -102,6 +105,8 @@ struct Adviser<'a> {
     table: &'a Table,
     /// The column of the scope rule that has been suggested.
     new_scope: Option<usize>,
+    /// Whether the table has a sum, or one has been suggested.
+    has_sum: bool,
     rows: &'a mut Vec<Vec<Value>>,
 }
 
@@ -282,7 +287,11 @@ impl Adviser<'_> {
             let mut problem =
                 "it looks like a counter, and of two crews' changes only one would count"
                     .to_owned();
-            let obstacle = table.obstacle_to(position, MergePolicy::Sum);
+            let of_key = table
+                .set_aside_key()
+                .map(|_| "is in a table that sets duplicates aside");
+            let obstacle = table.obstacle_to(position, MergePolicy::Sum).or(of_key);
+            self.has_sum |= obstacle.is_none();
             problem.extend(obstacle.map(|it| format!("; it cannot be a sum while it {it}")));
             let policy = obstacle.map_or(MergePolicy::Sum, |_| MergePolicy::Review);
             self.add(
@@ -341,6 +350,45 @@ impl Adviser<'_> {
         false
     }
 
+    /// An import before 0.6.0 did not record which views are partitions, and a user's own may look the same.
+    fn unlabelled_partitions(&mut self) {
+        let (catalog, table) = (self.catalog, self.table);
+        if table.partitioned.is_none() {
+            return;
+        }
+        for view in catalog.views().filter(|it| !it.is_partition) {
+            let is_checked = view.options.iter().any(|(name, _)| name == "check_option");
+            if is_checked
+                && catalog
+                    .table_of_partition(view.oid)
+                    .is_some_and(|it| it.oid == table.oid)
+            {
+                let name = qualified(catalog.schema_name(view.schema), &view.name);
+                self.rows.push(vec![
+                    name_in(catalog, view.schema, &view.name).into(),
+                    format!("it looks like a partition of {}, but will lack any column that is added to that", table_name(catalog, table)).into(),
+                    format!("SECURITY LABEL FOR siding ON VIEW {name} IS '{}';", super::labels::PARTITION).into(),
+                ]);
+            }
+        }
+    }
+
+    /// Only an earlier release, or a fork of the schema, can have left both.
+    fn sum_beside_hidden_rows(&mut self) {
+        let (catalog, table) = (self.catalog, self.table);
+        if let Some((sum, key)) = table.any_sum().zip(table.set_aside_key()) {
+            let key = qualified(catalog.schema_name(table.schema), &table.indexes[key].name);
+            self.add(
+                Some(&sum.name),
+                "it is a sum, and additions to a row that is set aside are listed and not counted",
+                Some(format!(
+                    "SELECT siding.set_duplicates({}, 'keep');",
+                    quote_literal(&key)
+                )),
+            );
+        }
+    }
+
     fn natural_keys(&mut self) {
         let (catalog, table) = (self.catalog, self.table);
         let awaits_scope = self.awaits_scope();
@@ -359,6 +407,7 @@ impl Adviser<'_> {
                 continue;
             }
             let is_fit = !has_policy
+                && !self.has_sum
                 && !awaits_scope
                 && catalog.why_not_set_aside(table, key).is_none()
                 && self.new_scope.is_none_or(|it| has_column(key, it));

@@ -12,12 +12,14 @@
 //! ```
 //!
 //! The named arguments of a scope call come last, each as its name and its value.
+//!
+//! A view has a label only if it stands for an imported partition.
 
 use std::collections::BTreeMap;
 
 use siding_syntax::ast::{Object, RelationKind};
-use siding_tables::catalog::{Definition, Mode, ScopeRule};
-use siding_tables::{Catalog, Oid, Table, TableLock};
+use siding_tables::catalog::{Definition, Mode, Relation, ScopeRule};
+use siding_tables::{Catalog, Oid, TableLock};
 use siding_values::{Error, Result, Type, bail, error, quote_identifier, quote_literal};
 
 use super::duplicates::SET_ASIDE;
@@ -26,8 +28,10 @@ use super::scopes::Named;
 use crate::runner::Runner;
 use crate::statement::{Inputs, PlanCache};
 
-/// The label of each table that has one.
-pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Table, String)>> {
+pub(super) const PARTITION: &str = r#"[["partition"]]"#;
+
+/// The label of each table or view that has one.
+pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Relation, String)>> {
     let mut entries = BTreeMap::<Oid, Vec<Vec<String>>>::new();
     for rule in rules::all(catalog) {
         entries
@@ -45,6 +49,9 @@ pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Tabl
             let entry = ["replication", Mode::Depots.name()].map(str::to_owned);
             entries.entry(table.oid).or_default().push(entry.into());
         }
+    }
+    for view in catalog.views().filter(|it| it.is_partition) {
+        entries.insert(view.oid, vec![vec!["partition".to_owned()]]);
     }
     if runner.values().is_dumping() {
         let snapshot = runner.snapshot();
@@ -65,7 +72,7 @@ pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Tabl
     }
     let as_text = |(table, entries)| {
         Some((
-            &**catalog.table(table)?,
+            catalog.relation(table)?,
             serde_json::Value::from(entries).to_string(),
         ))
     };
@@ -85,6 +92,9 @@ impl Runner {
                 INVALID_PARAMETER_VALUE,
                 "security label provider \"{provider}\" is not loaded"
             );
+        }
+        if let (Object::Relation(RelationKind::View, name), Some(PARTITION)) = (object, label) {
+            return self.make_partition(name);
         }
         let Object::Relation(RelationKind::Table, name) = object else {
             return Err(Error::unsupported(

@@ -492,7 +492,8 @@ impl Runner {
             .filter_map(|other| other.generated.as_ref());
         let user = catalog
             .queries()
-            .find(|(_, query)| query.depends_on.contains(&column.oid));
+            .filter(|(_, query)| query.depends_on.contains(&column.oid))
+            .find(|(view, _)| !catalog.later_columns(*view).contains(&column.oid));
         if let Some(view) = user.and_then(|(view, _)| catalog.relation(view)) {
             return Err(error!(
                 FEATURE_NOT_SUPPORTED,

@@ -349,6 +349,7 @@ impl Runner {
             catalog
                 .queries()
                 .filter(|(_, query)| query.depends_on.contains(&oid))
+                .filter(|(view, _)| !catalog.later_columns(*view).contains(&oid))
                 .map(|(view, _)| view),
         );
         found.add_others(

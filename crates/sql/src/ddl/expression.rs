@@ -264,6 +264,7 @@ impl Runner {
         bind: impl Fn(&T) -> Result<Bound>,
     ) -> T {
         let mut tree = tree.clone();
+        self.pin_citext(&mut tree, &bind);
         self.pin_literals(&mut tree, bind);
         let catalog = self.catalog();
         let own = calls
@@ -297,8 +298,9 @@ impl Runner {
                 self, expr, relation, columns, place,
             )?)
         };
-        let expr = &self.past_dropped_functions(expr, (relation, columns))?;
-        let (bound, mut expr) = (bind(expr)?, self.pinned(expr, bind));
+        let mut expr = self.past_dropped_functions(expr, (relation, columns))?;
+        self.pin_citext(&mut expr, bind);
+        let (bound, mut expr) = (bind(&expr)?, self.pinned(&expr, bind));
         Unqualify(relation).expression(&mut expr);
         Ok(Expression {
             sql: expr.to_string(),

@@ -182,6 +182,12 @@ impl Runner {
                 self.change_column(table.oid, old, |column| column.name = new.to_owned())?;
                 self.check_whole_row_views(table.oid)
             }
+            Some(Relation::View(view)) if view.is_partition => {
+                bail!(
+                    INVALID_TABLE_DEFINITION,
+                    "cannot rename inherited column \"{old}\""
+                )
+            }
             Some(Relation::View(view)) => {
                 let mut renamed = View::clone(&view);
                 renamed.query = self.query_to_store_again(view.oid, &view.query)?;

@@ -551,6 +551,7 @@ impl Runner {
         }
         let mut condition = condition.clone();
         QualifyCalls(&calls).expression(&mut condition);
+        let condition = self.with_citext_pinned(condition, &row_type);
         Ok(self
             .pinned(&condition, |condition| {
                 self.rows_in_condition(condition, &row_type)

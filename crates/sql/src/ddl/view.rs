@@ -10,6 +10,7 @@ use siding_values::{Error, Result, bail, error};
 
 use super::column::{check_storable, contains_type, named_outputs};
 use super::naming;
+use crate::names::undefined_relation;
 use crate::runner::Runner;
 
 impl Runner {
@@ -51,13 +52,42 @@ impl Runner {
             name: name.clone(),
             query,
             options,
+            is_partition: catalog.view(oid).is_some_and(|old| old.is_partition),
         }))?;
         self.check_whole_row_views(oid)
+    }
+
+    /// The label `[["partition"]]`, which has a view follow the columns of its imported table.
+    pub(crate) fn make_partition(&self, name: &ast::Name) -> Result<()> {
+        let view = match self.lock_relation(name, TableLock::AccessExclusive, Wait::Block)? {
+            Some(Relation::View(view)) => view,
+            Some(_) => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a view", name.name),
+            None => return Err(undefined_relation(name)),
+        };
+        if self.catalog().table_of_partition(view.oid).is_none() {
+            let error = error!(
+                WRONG_OBJECT_TYPE,
+                "view \"{}\" cannot be a partition", view.name
+            );
+            return Err(error.with_hint(
+                "It must select the columns of an imported partitioned table by their own names, and have only a WHERE besides.",
+            ));
+        }
+        self.store(Definition::View(View {
+            is_partition: true,
+            ..View::clone(&view)
+        }))?;
+        self.check_whole_row_views(view.oid)
     }
 
     /// After a relation's columns have changed. The catalog cannot always rewrite a view that uses its whole rows.
     pub(super) fn check_whole_row_views(&self, relation: Oid) -> Result<()> {
         let catalog = self.catalog();
+        for view in catalog.views().filter(|it| it.is_partition) {
+            if view.query.depends_on.contains(&relation) {
+                self.check_whole_row_views(view.oid)?;
+            }
+        }
         let wanted = row_type_oid(relation);
         let holds_rows = |used: &Oid| {
             let row_type = siding_query::row_type(&catalog, *used).filter(|_| *used != relation);

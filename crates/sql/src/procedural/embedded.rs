@@ -87,12 +87,30 @@ impl Frame<'_> {
         Ok(self.evaluate_as(condition, &Type::BOOL)?.is_true())
     }
 
-    pub fn assign(&mut self, target: &Target, (value, ty): (Value, Type)) -> Result<()> {
+    pub fn assign(&mut self, target: &Target, value: (Value, Type)) -> Result<()> {
+        self.assign_output(target, value, None)
+    }
+
+    /// The same for a value that is known to be one `output` of a query.
+    fn assign_output(
+        &mut self,
+        target: &Target,
+        (value, ty): (Value, Type),
+        output: Option<usize>,
+    ) -> Result<()> {
         let (slot, variable) = (target.slot, &self.program.variables[target.slot]);
-        self.runner.session.secrets.borrow_mut().assign(slot);
+        let field = target
+            .field
+            .as_ref()
+            .map(|_| self.field(target))
+            .transpose()?;
+        let session = &self.runner.session;
+        session.secrets.borrow_mut().assign(slot);
+        session
+            .totals
+            .assign(slot, field.as_ref().map(|(position, _)| *position), output);
         let value = with_fields(self.runner, value, &ty)?;
-        if target.field.is_some() {
-            let (position, wanted) = self.field(target)?;
+        if let Some((position, wanted)) = field {
             let value = convert(self.runner, value, &ty, &wanted)?;
             self.runner.hold(&value, LARGE_VARIABLE_BYTES)?;
             if self.values[slot].is_null() {
@@ -273,17 +291,16 @@ impl Frame<'_> {
             )
         };
         let &[Target { slot, field: None }] = targets else {
-            return targets
-                .iter()
-                .enumerate()
-                .try_for_each(|(index, target)| self.assign(target, at(index)));
+            return targets.iter().enumerate().try_for_each(|(index, target)| {
+                self.assign_output(target, at(index), Some(index))
+            });
         };
         let ty = match self.program.variables[slot].declared_type {
             DeclaredType::Record => record_type(columns),
             _ => self.types[slot].clone(),
         };
         let Some(fields) = ty.fields() else {
-            return self.assign(&targets[0], at(0));
+            return self.assign_output(&targets[0], at(0), Some(0));
         };
         let field = |(index, field): (usize, &siding_values::Field)| {
             let (value, from) = at(index);
@@ -297,6 +314,9 @@ impl Frame<'_> {
         let record = super::checked_record(self.runner, values, &ty)?;
         self.runner.hold(&record, LARGE_VARIABLE_BYTES)?;
         self.runner.session.secrets.borrow_mut().assign(slot);
+        for position in (0..fields.len()).map(Some) {
+            self.runner.session.totals.assign(slot, position, position);
+        }
         self.give(slot, (record, ty), false);
         Ok(())
     }
@@ -320,9 +340,12 @@ impl Frame<'_> {
                 })?;
                 let secrets = &self.runner.session.secrets;
                 let secrecy_of_text = secrets.borrow().latest();
+                let totals = &self.runner.session.totals;
+                let (totals_in_text, mut totals_in_arguments) = (totals.latest(), Vec::new());
                 let arguments = arguments.iter().map(|argument| {
                     // A parameter has the collation of its type, and not that of its expression.
                     let (value, ty) = self.evaluate(argument)?;
+                    totals_in_arguments.push(totals.latest());
                     let own = match ty.definition() {
                         Some(_) if ty.collation().is_some() => self.runner.current(&ty),
                         _ => ty.with_collation(None),
@@ -331,6 +354,7 @@ impl Frame<'_> {
                 });
                 let (values, types): (Vec<Value>, Vec<Type>) = arguments.collect::<Result<_>>()?;
                 secrets.borrow_mut().execute(secrecy_of_text);
+                totals.execute(totals_in_text, totals_in_arguments);
                 // Each byte of a statement takes about as long to parse and plan as a step takes.
                 self.runner.take_steps(100 + text.len() as u64)?;
                 // The statement goes on running after this returns.

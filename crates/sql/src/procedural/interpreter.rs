@@ -167,10 +167,22 @@ impl<'a> Frame<'a> {
         }
     }
 
+    /// Runs one statement, whose values the session traces.
+    fn as_statement<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> T {
+        let runner = self.runner;
+        runner.trace_statement(|| runner.session.totals.in_statement(|| run(self)))
+    }
+
+    /// Takes in that the function returns what the statement has given, and these variables.
+    fn note_return(&self, slots: &[Slot]) {
+        let session = &self.runner.session;
+        session.secrets.borrow_mut().note_return(slots);
+        session.totals.note_return(slots);
+    }
+
     /// The output parameters as one value.
     fn output(&self) -> Result<Value> {
-        let secrets = &self.runner.session.secrets;
-        secrets.borrow_mut().note_return(&self.outputs);
+        self.note_return(&self.outputs);
         let values: Vec<Value> = self
             .outputs
             .iter()
@@ -189,8 +201,7 @@ impl<'a> Frame<'a> {
 
     fn block(&mut self, block: &'a Block) -> Result<Flow> {
         for (slot, default) in &block.declarations {
-            self.runner
-                .trace_statement(|| self.declare(*slot, default.as_ref()))?;
+            self.as_statement(|frame| frame.declare(*slot, default.as_ref()))?;
         }
         let flow = match &block.handlers {
             Some(handlers) => self.guarded(&block.body, handlers)?,
@@ -300,7 +311,7 @@ impl<'a> Frame<'a> {
         for step in steps {
             self.place = (step.line, step.action.description());
             self.runner.forget_snapshot();
-            match self.runner.trace_statement(|| self.step(&step.action))? {
+            match self.as_statement(|frame| frame.step(&step.action))? {
                 Flow::Next => {}
                 flow => return Ok(flow),
             }
@@ -393,7 +404,7 @@ impl<'a> Frame<'a> {
     /// A value to return, converted to the function's type.
     fn result(&self, sql: &Sql) -> Result<Value> {
         let (value, ty) = self.evaluate_lazily(sql)?;
-        self.runner.session.secrets.borrow_mut().note_return(&[]);
+        self.note_return(&[]);
         let value = super::with_fields(self.runner, value, &ty)?;
         if self.wanted.ty.is_record() && !value.is_null() && value.as_record().is_none() {
             bail!(
@@ -447,7 +458,7 @@ impl<'a> Frame<'a> {
             super::check_not_rounded(row, &value)?;
             self.add_row(value)?;
         }
-        self.runner.session.secrets.borrow_mut().note_return(&[]);
+        self.note_return(&[]);
         self.row_count = (self.rows.len() - before) as u64;
         self.set_found(self.row_count > 0);
         Ok(())

@@ -9,11 +9,12 @@ use siding_query::{Event, Firing, Relation, Variable, VirtualRelation};
 use siding_syntax::ast;
 use siding_syntax::visit::Visitor;
 use siding_tables::Oid;
-use siding_tables::catalog::{Timing, Trigger};
+use siding_tables::catalog::{Function, Timing, Trigger, row_type_oid};
 use siding_values::{Array, Error, Result, Type, Value};
 
 use super::interpreter::Frame;
 use super::{Body, Cached, Wanted, search_trigger};
+use crate::ddl::CitextMode;
 use crate::names::SIDING_SCHEMA;
 use crate::runner::{Effect, Runner};
 use crate::statement::{Inputs, PlanCache};
@@ -185,6 +186,14 @@ fn row_variables() -> Vec<Variable> {
         .collect()
 }
 
+fn parameters_of_condition(variables: Vec<Variable>, row_type: &Type) -> siding_query::Parameters {
+    siding_query::Parameters {
+        types: vec![row_type.clone(); 2],
+        variables,
+        ..Default::default()
+    }
+}
+
 impl Runner {
     /// Fires a trigger or postpones it, and gives the row to go on with.
     pub fn fire(&self, firing: Firing) -> Result<Option<Vec<Value>>> {
@@ -285,6 +294,7 @@ impl Runner {
         let secrecies = self.secrecy_of_trigger_rows(trigger.table, &rows)?;
         let secrecy = self.secrecy_of_table(trigger.table);
         let traced_rows = rows.clone();
+        let partition = self.partition_for(trigger, &function, &rows)?;
         let run = || {
             let of_tables = tables.iter().map(|(it, _)| (it.oid, secrecy)).collect();
             let secrets = &self.session.secrets;
@@ -307,7 +317,11 @@ impl Runner {
             );
             let rows = rows.into_iter().map(|row| (row, row_type.clone()));
             for (slot, variable) in rows
-                .chain(description(trigger, row_type, operation))
+                .chain(description(
+                    trigger,
+                    partition.as_ref().unwrap_or(row_type),
+                    operation,
+                ))
                 .enumerate()
             {
                 frame.give(slot, variable, false);
@@ -330,9 +344,41 @@ impl Runner {
             }
             result
         };
+        let totals = &self.session.totals;
+        let run = || totals.in_call(function.oid, totals.trigger_rows(trigger.table), run);
         self.trace_trigger(trigger.table, traced_rows, || {
             self.foreign_if(true, || self.nested(Some(&function), run))
         })
+    }
+
+    /// The row type of the imported partition for which PostgreSQL would fire the trigger, if its function can ask.
+    fn partition_for(
+        &self,
+        trigger: &Trigger,
+        function: &Function,
+        [new, old]: &[Value; 2],
+    ) -> Result<Option<Type>> {
+        let catalog = self.catalog();
+        let may_ask = || {
+            let body = function.routine.body.to_ascii_lowercase();
+            body.contains("tg_table_") || body.contains("tg_rel")
+        };
+        if !(trigger.for_each_row && catalog.was_partitioned(trigger.table) && may_ask()) {
+            return Ok(None);
+        }
+        let is_old = new.is_null() || (trigger.timing == Timing::Before && !old.is_null());
+        let partition = self.partition_of(trigger.table, if is_old { old } else { new })?;
+        Ok(partition.and_then(|it| siding_query::row_type(&catalog, it.oid)))
+    }
+
+    /// Has `evaluate` run a condition from the schema, apart from the running statement.
+    pub(super) fn evaluating_stored_condition<T>(
+        &self,
+        evaluate: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let evaluate = || self.in_citext_mode(CitextMode::Stored, evaluate).0;
+        let evaluate = || self.session.totals.in_statement(evaluate);
+        self.foreign_if(true, || self.trace_call(None, evaluate))
     }
 
     fn condition_holds(
@@ -374,8 +420,29 @@ impl Runner {
                 .assign_trigger_rows(secrecies, Vec::new());
             self.evaluate(&condition.expr, Some(&Type::BOOL), inputs)
         };
-        let (value, _) = self.foreign_if(true, || self.trace_call(None, evaluate))?;
+        let (value, _) = self.evaluating_stored_condition(evaluate)?;
         Ok(value.is_true())
+    }
+
+    /// [`Self::pin_citext`] for a WHEN condition. That knows operands by their addresses, and a lone expression is bound as a copy.
+    pub fn with_citext_pinned(&self, condition: ast::Expr, row_type: &Type) -> ast::Expr {
+        let select = ast::Select {
+            filter: Some(condition),
+            ..ast::Select::default()
+        };
+        let mut statement =
+            ast::DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()));
+        let parameters = parameters_of_condition(row_variables(), row_type);
+        self.pin_citext(&mut statement, |it| {
+            siding_query::Prepared::new(self, it, &parameters)
+        });
+        if let ast::DataStatement::Query(query) = statement
+            && let ast::QueryBody::Select(select) = query.body
+            && let Some(condition) = select.filter
+        {
+            return condition;
+        }
+        unreachable!("only operands are changed")
     }
 
     /// Checks a WHEN condition, and says which of `new` and `old` it uses, and what it calls.
@@ -385,11 +452,7 @@ impl Runner {
         row_type: &Type,
     ) -> Result<(Vec<&'static str>, siding_query::Calls)> {
         let bind = |variables: Vec<Variable>| {
-            let parameters = siding_query::Parameters {
-                types: vec![row_type.clone(); 2],
-                variables,
-                ..Default::default()
-            };
+            let parameters = parameters_of_condition(variables, row_type);
             siding_query::Prepared::expression(self, condition, &parameters, Some(&Type::BOOL))
         };
         let calls = bind(row_variables())?.calls().clone();
@@ -407,7 +470,7 @@ impl Runner {
     }
 }
 
-/// The values of the variables whose names start with `tg_`.
+/// The values of the variables whose names start with `tg_`. They name the relation that has this `row_type`.
 fn description(trigger: &Trigger, row_type: &Type, operation: &str) -> [(Value, Type); 10] {
     let (schema, table) = row_type
         .user_name()
@@ -431,7 +494,7 @@ fn description(trigger: &Trigger, row_type: &Type, operation: &str) -> [(Value, 
             Type::TEXT,
         ),
         (operation.into(), Type::TEXT),
-        (trigger.table.into(), Type::OID),
+        ((row_type.oid() - row_type_oid(0)).into(), Type::OID),
         (table.into(), Type::NAME),
         (table.into(), Type::NAME),
         (schema.into(), Type::NAME),

@@ -221,6 +221,23 @@ impl Host for Runner {
         self.trace_listed_row(table, was_private)
     }
 
+    fn hides_citext(&self, is_stored: bool) -> bool {
+        self.path_hides_citext(is_stored)
+    }
+
+    fn note_citext_as_text(&self, operand: &ast::Expr) {
+        self.collect_citext_operand(operand);
+    }
+
+    fn hides_extensions_function(&self, name: &ast::Name) -> bool {
+        let is_stored = matches!(*self.citext_mode.borrow(), crate::ddl::CitextMode::Stored);
+        !is_stored && self.is_off_path_beside_a_namesake(name)
+    }
+
+    fn is_assigned_its_total(&self, column: Oid) -> bool {
+        self.session.totals.is_assigned_its_total(column)
+    }
+
     fn memory(&self) -> &siding_query::Memory {
         &self.session.memory
     }

@@ -216,16 +216,20 @@ impl Reader<'_> {
     }
 
     pub(super) fn pg_seclabel(&self, rows: &mut Rows) -> siding_values::Result<()> {
-        for (table, label) in labels(self.runner, &self.catalog)? {
-            row!(rows, objoid: table.oid, classoid: class::CLASS, objsubid: 0, provider: "siding", label: label);
+        for (relation, label) in labels(self.runner, &self.catalog)? {
+            row!(rows, objoid: relation.oid(), classoid: class::CLASS, objsubid: 0, provider: "siding", label: label);
         }
         Ok(())
     }
 
     pub(super) fn pg_seclabels(&self, rows: &mut Rows) -> siding_values::Result<()> {
-        for (table, label) in labels(self.runner, &self.catalog)? {
-            row!(rows, objoid: table.oid, classoid: class::CLASS, objsubid: 0, provider: "siding", label: label);
-            set!(rows, objtype: "table", objnamespace: table.schema, objname: &*table.name);
+        for (relation, label) in labels(self.runner, &self.catalog)? {
+            row!(rows, objoid: relation.oid(), classoid: class::CLASS, objsubid: 0, provider: "siding", label: label);
+            let kind = self
+                .catalog
+                .view(relation.oid())
+                .map_or("table", |_| "view");
+            set!(rows, objtype: kind, objnamespace: self.catalog.schema_of(relation), objname: relation.name());
         }
         Ok(())
     }

@@ -47,6 +47,7 @@ fn rewritten_query(
         name: relation.name.to_owned(),
         query: view.clone(),
         options: Vec::new(),
+        is_partition: false,
     };
     HideLaterColumns {
         runner,

@@ -59,6 +59,13 @@ impl Table {
         })
     }
 
+    /// A column that is a sum at present. Additions to a hidden row would not count, so no key's duplicates may be newly set
+    /// aside beside one, nor the reverse. A table that has both already keeps them, also through a dump or a new key.
+    pub fn any_sum(&self) -> Option<&Column> {
+        let is_sum = |column: &&Column| column.merge.is_some_and(MergePolicy::is_sum);
+        self.columns.iter().find(is_sum)
+    }
+
     /// Whether it has a rule for the duplicates of a key that it lacks at present.
     pub fn has_dormant_rule(&self) -> bool {
         self.set_aside.is_some() && self.set_aside_key().is_none()
@@ -85,6 +92,18 @@ impl Table {
         let of_former = || obstacle(former?).filter(|(_, it)| *it != CAN_BE_NULL);
         obstacle(column.merge?).or_else(of_former)
     }
+}
+
+/// For a call that would give a table both [a sum](Table::any_sum) and a key whose duplicates are set aside.
+pub(crate) fn sum_beside_hidden_rows(column: &Column, key: &str) -> Error {
+    let error = error!(
+        FEATURE_NOT_SUPPORTED,
+        "the duplicates of key \"{key}\" cannot be set aside while column \"{}\" is a sum",
+        column.name
+    );
+    error
+        .with_detail("Additions to a row that is set aside would not count.")
+        .with_hint("Keep the duplicates, and read the column through sum(). Or insert the rows on a depot.")
 }
 
 const CAN_BE_NULL: &str = "can be NULL";

@@ -7,6 +7,7 @@ use siding_values::{Error, Result, bail};
 
 use super::Transaction;
 use crate::schema::catalog::{Definition, MergePolicy, Table, TableDefinition};
+use crate::schema::policies::sum_beside_hidden_rows;
 use crate::schema::quiet_traces;
 use crate::schema::row_version::{CellList, RowVersion};
 use crate::schema::sums::SumCells;
@@ -39,6 +40,15 @@ impl Transaction {
                 "column \"{}\" {obstacle}, so it cannot have the merge policy \"{name}\"",
                 column.name
             );
+        }
+        if policy.is_sum() && !column.merge.is_some_and(MergePolicy::is_sum) {
+            if let Some(key) = table.set_aside_key() {
+                return Err(sum_beside_hidden_rows(&column, &table.indexes[key].name));
+            }
+            if table.has_dormant_rule() {
+                // Or the rule would come back into force with its key.
+                self.name_key_to_set_aside(table, None)?;
+            }
         }
         column.merge = merge;
         if policy.is_sum() && !column.has_been_sum() {

@@ -14,6 +14,7 @@ use crate::read::set_aside::Duplicates;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Definition, Index, Oid, Table, TableDefinition};
 use crate::schema::keys::Membership;
+use crate::schema::policies::sum_beside_hidden_rows;
 
 /// What has taken its key from a visible row.
 #[derive(Clone, Copy, PartialEq)]
@@ -46,6 +47,12 @@ impl Transaction {
                 other.name
             ),
             Some(_) => Ok(()),
+            None if sets_aside
+                && present.is_none()
+                && let Some(sum) = table.any_sum() =>
+            {
+                Err(sum_beside_hidden_rows(sum, &index.name))
+            }
             None => self.name_key_to_set_aside(table, sets_aside.then(|| index.name.clone())),
         }
     }

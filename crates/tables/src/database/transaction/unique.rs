@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use siding_store::RowId;
-use siding_values::{Context, Result, Value};
+use siding_values::{Context, Result, SqlState, Value};
 
 use super::Transaction;
 use super::rows::Change;
@@ -54,7 +54,8 @@ impl Change<'_> {
 
 impl Transaction {
     /// For ON CONFLICT: the row that has the same key as `values` in one of these unique indexes, after waiting for
-    /// transactions that write that key. With none, the keys stay reserved, so an insert cannot fail on them.
+    /// transactions that write that key. With none, the keys stay reserved against other transactions, but not against a
+    /// merge: see [`Self::insert_unless_taken`].
     /// Checks NOT NULL and CHECK first, and fills in generated columns.
     ///
     /// Of several rows that a merge has left with the key, this is the one with the lowest id.
@@ -91,6 +92,34 @@ impl Transaction {
             }
         }
         Ok(None)
+    }
+
+    /// Inserts a row for which [`Self::find_conflict`] has found none in the `arbiters`. `None` if a merge has brought one
+    /// since then, so that the caller must look again.
+    pub fn insert_unless_taken(
+        &self,
+        table: &Arc<Table>,
+        arbiters: &[Oid],
+        values: &mut [Value],
+        context: &dyn Context,
+    ) -> Result<Option<RowId>> {
+        const DUPLICATES: [SqlState; 2] =
+            [SqlState::UNIQUE_VIOLATION, SqlState::EXCLUSION_VIOLATION];
+        let error = match self.insert(table, values, context) {
+            Err(error) if !arbiters.is_empty() && DUPLICATES.contains(&error.state) => error,
+            outcome => return outcome.map(Some),
+        };
+        // The merged row may have gone again, or may have been found by another of its keys first.
+        let mut watched = arbiters.iter().filter_map(|oid| table.index(*oid));
+        let was_taken = watched.any(|index| error.constraint.as_ref() == Some(&index.name));
+        if self
+            .find_conflict(table, arbiters, values, context)?
+            .is_some()
+            || was_taken
+        {
+            return Ok(None);
+        }
+        Err(error)
     }
 
     /// Checks the new keys of a write, except those of deferrable constraints.

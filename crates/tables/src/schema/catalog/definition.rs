@@ -87,6 +87,8 @@ pub struct View {
     pub name: String,
     pub query: ViewQuery,
     pub options: Vec<(String, String)>,
+    /// Whether it stands for a partition of an imported table, and so has whichever columns that has.
+    pub is_partition: bool,
 }
 
 /// What a view shows.

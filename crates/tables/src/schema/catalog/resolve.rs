@@ -519,6 +519,7 @@ impl Catalog {
             };
             self.relations.insert(oid, relation);
         }
+        self.resolve_partitions(&mut fresh);
         self.respell(&fresh);
         // Indexes come second, so that they never take a name from a table.
         self.tables()

@@ -6,6 +6,7 @@
 //! names of now, and shows the text rewritten.
 
 mod labels;
+mod partitions;
 mod views;
 mod walk;
 
@@ -243,13 +244,9 @@ impl Catalog {
                     .map(|it| (it.oid, it.name.clone()))
                     .collect(),
             ),
-            (Some(Relation::View(view)), _) => (
-                view.schema,
-                &view.name,
-                (0..)
-                    .zip(view.query.columns.iter().map(|(name, _)| name.clone()))
-                    .collect(),
-            ),
+            (Some(Relation::View(view)), _) => {
+                (view.schema, &view.name, self.members_of_view(view))
+            }
             (Some(Relation::Sequence(sequence)), _) => {
                 (sequence.schema, &sequence.name, Vec::new())
             }
@@ -293,15 +290,19 @@ impl Catalog {
             .objects
             .get(oid)
             .and_then(|it| stored::field::<Vec<Mention>>(&it.cells, spelling_of(cell)));
-        let change = |then: Mention| {
+        let change = |mut then: Mention| {
             let kind = match self.objects.any(then.oid) {
                 Some(definition) => definition.heading().kind,
                 None if self.relation_of_row_type(then.oid).is_some() => ObjectKind::Composite,
                 None => ObjectKind::Schema,
             };
+            let now = self.mention(then.oid)?;
+            if kind == ObjectKind::View {
+                then.follow_kind_of_view(&now);
+            }
             Some(Change {
                 kind,
-                now: self.mention(then.oid)?,
+                now,
                 records: self.record_members(then.oid),
                 data_type: self.type_of_values(then.oid),
                 primary_key: self.primary_key_of(then.oid),

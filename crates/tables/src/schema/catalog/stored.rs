@@ -89,6 +89,8 @@ const AGGREGATION: ColumnId = ColumnId(54);
 /// A function's owner.
 const OWNER: ColumnId = ColumnId(60);
 const PARTITIONED: ColumnId = ColumnId(61);
+/// A view that has this cell [is a partition](View::is_partition).
+const IS_PARTITION: ColumnId = PARTITIONED;
 /// A generated column's expression, as listed below.
 pub(crate) const GENERATED: ColumnId = ColumnId(40);
 const FIELDS_AND_SPELLINGS: Range<u32> = 32..160;
@@ -239,7 +241,7 @@ formats! {
         35: function, arguments, timing, events, columns, for_each_row, condition, old_table, new_table, deferral;
     }
     6 Sequence(Sequence) { 32: name; 33: schema; 34: data_type, start, increment, minimum, maximum, cycle; 35: cache; 36: owner; }
-    7 View(View) { 32: name; 33: schema; 34: query; 35: options; }
+    7 View(View, is_partition) { 32: name; 33: schema; 34: query; 35: options; }
     8 Enum(Enum, labels) { 32: name; 33: schema; }
     9 Domain(Domain) { 32: name; 33: schema; 34: base, collation; 35: not_null; 36: default; 37: checks; }
     10 Function(Function) { 32: name; 33: schema; 34: routine; }
@@ -363,6 +365,9 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
                 cells.insert(IS_LOCAL, Vec::new());
             }
         }
+        Definition::View(view) if view.is_partition => {
+            cells.insert(IS_PARTITION, to_bytes(&true));
+        }
         Definition::Index(index) if index.is_exclusion() => {
             cells.insert(EXCLUSION, to_bytes(&Some(&index.exclusion)));
         }
@@ -462,6 +467,7 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
     }
     let members = cells.range(FIRST_MEMBER..);
     match &mut definition {
+        Definition::View(view) => view.is_partition = cells.contains_key(&IS_PARTITION),
         Definition::Index(index) => {
             index.exclusion = optional_field(cells, EXCLUSION)?.unwrap_or_default()
         }

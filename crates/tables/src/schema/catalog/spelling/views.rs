@@ -64,7 +64,8 @@ pub(super) fn follow_columns(query: &mut ast::Query, change: &Change, depends_on
     let mut has_star = false;
     Each(|node: Node| has_star |= matches!(node, Node::Expression(ast::Expr::Star(..))))
         .query(query);
-    let mut later = change.now.members.iter().skip(change.then.members.len());
+    let is_later = |(key, _): &&(Oid, String)| change.then.members.iter().all(|(it, _)| it != key);
+    let mut later = change.now.members.iter().filter(is_later);
     if is_view && later.any(|(_, name)| has_star || could_take_up(query, name)) {
         ColumnRenaming {
             relation,

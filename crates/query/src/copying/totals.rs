@@ -1,0 +1,172 @@
+//! Where the total of a `sum_or_set` column can leave a statement, and where it can come back into that column.
+//!
+//! `SET qty = on_hand(id) - 5` looks like a set, and is meant as a subtraction. No single plan shows that, so the session joins
+//! these flows up as it runs functions and triggers.
+
+use std::collections::BTreeSet;
+
+use siding_tables::Oid;
+use siding_tables::catalog::{Column, MergePolicy};
+use siding_values::{Expr, ExprKind};
+
+use super::Origins;
+use crate::bind::Bound;
+use crate::plan::{Action, Slot, Step, Write, WriteTarget};
+
+/// What one value is made of. What only chooses rows is not among that.
+#[derive(Debug, Default)]
+pub struct Recipe {
+    /// The `sum_or_set` columns.
+    pub totals: BTreeSet<Oid>,
+    /// Each parameter, with the field that is taken of it, if only one is.
+    pub parameters: BTreeSet<(usize, Option<usize>)>,
+    /// The users' functions.
+    pub functions: BTreeSet<Oid>,
+}
+
+/// What a trigger is shown of the rows that a statement writes.
+#[derive(Debug)]
+pub struct TriggerRows {
+    pub relation: Oid,
+    /// NEW and OLD, column by column.
+    pub rows: [Vec<Recipe>; 2],
+}
+
+/// The recipes of one statement.
+#[derive(Debug, Default)]
+pub struct TotalFlows {
+    /// Of each column of its result.
+    pub outputs: Vec<Recipe>,
+    /// Of the arguments in each call of a user's function.
+    pub calls: Vec<(Oid, Vec<Recipe>)>,
+    pub trigger_rows: Vec<TriggerRows>,
+    /// Of what it assigns to `sum_or_set` columns, by column. The totals that it reads itself are left to the executor.
+    pub assignments: Vec<(Oid, Recipe)>,
+}
+
+impl TotalFlows {
+    pub(crate) fn of(bound: &Bound) -> Self {
+        let plan = &bound.plan;
+        let mut expressions = Vec::from_iter(&plan.outputs);
+        expressions.extend(plan.subqueries.iter().flatten().map(|it| &it.result));
+        let mut writes: Vec<&Write> = Vec::new();
+        plan.walk(&mut |node| {
+            node.step
+                .for_each_expression(&mut |it| expressions.push(it));
+            if let Step::Write(write) = &node.step {
+                writes.push(write);
+            }
+        });
+        let mut tracer = Tracer {
+            bound,
+            origins: Origins::new(plan),
+        };
+        tracer.origins.dead_ends.clear();
+
+        let mut flows = Self::default();
+        for write in &writes {
+            flows.add_write(&tracer, write);
+        }
+        // From here on a written row's slots stand for its new values too, which RETURNING gives.
+        for write in writes {
+            tracer.origins.look_through(write);
+        }
+        flows.outputs = Vec::from_iter(plan.outputs.iter().map(|it| tracer.recipe([it])));
+        while let Some(part) = expressions.pop() {
+            if let Some(function) = tracer.users_function(part) {
+                let arguments = part.children().into_iter().map(|it| tracer.recipe([it]));
+                flows.calls.push((function, arguments.collect()));
+            }
+            expressions.extend(part.children());
+        }
+        flows
+    }
+
+    fn add_write<'a>(&mut self, tracer: &Tracer<'a>, write: &'a Write) {
+        if let WriteTarget::Table(table) = &write.target {
+            for clause in write.all_clauses() {
+                let Action::Update { columns, .. } = &clause.action else {
+                    continue;
+                };
+                for (position, value) in columns {
+                    let column = &table.columns[*position];
+                    if is_total(column) {
+                        let mut recipe = tracer.recipe([value]);
+                        recipe.totals.clear();
+                        self.assignments.push((column.oid, recipe));
+                    }
+                }
+            }
+        }
+        let relation = write.target.oid();
+        if tracer.bound.catalog.triggers(relation).is_empty() {
+            return;
+        }
+        let (mut new, mut old) = (Vec::new(), Vec::new());
+        for (position, slot) in (write.first..write.row_id()).enumerate() {
+            let before = tracer.column(slot);
+            let after = write.all_clauses().filter_map(|it| match &it.action {
+                Action::Insert(values) => Some(&values[position]),
+                Action::Update { columns, .. } => {
+                    let assigned = columns.iter().find(|(it, _)| *it == position);
+                    Some(assigned.map_or(&before, |(_, value)| value))
+                }
+                Action::Nothing | Action::Delete => None,
+            });
+            new.push(tracer.recipe(after));
+            old.push(tracer.recipe([&before]));
+        }
+        let rows = [new, old];
+        self.trigger_rows.push(TriggerRows { relation, rows });
+    }
+}
+
+fn is_total(column: &Column) -> bool {
+    column.merge == Some(MergePolicy::SumOrSet)
+}
+
+struct Tracer<'a> {
+    bound: &'a Bound,
+    origins: Origins<'a>,
+}
+
+impl<'a> Tracer<'a> {
+    fn column(&self, slot: Slot) -> Expr {
+        Expr::column(slot, self.bound.plan.slots[slot].ty.clone())
+    }
+
+    fn users_function(&self, part: &Expr) -> Option<Oid> {
+        let ExprKind::Call { function, .. } = &part.kind else {
+            return None;
+        };
+        Some(self.bound.catalog.function(function.oid)?.oid)
+    }
+
+    fn recipe<'v>(&self, values: impl IntoIterator<Item = &'v Expr>) -> Recipe
+    where
+        'a: 'v,
+    {
+        let mut recipe = Recipe::default();
+        // The trace comes to a record right after the field that is taken of it.
+        let mut field = None;
+        let origins: &Origins<'v> = &self.origins;
+        let (columns, _) = origins.trace(values, |part| {
+            if let ExprKind::Parameter(index) = part.kind {
+                recipe.parameters.insert((index, field));
+            }
+            field = match part.kind {
+                ExprKind::Field { index, .. } => Some(index),
+                _ => None,
+            };
+            recipe.functions.extend(self.users_function(part));
+        });
+        for (column, table) in columns {
+            let columns = self.bound.catalog.table(table).map(|it| &it.columns[..]);
+            let mut columns = columns.unwrap_or_default().iter();
+            if columns.any(|it| it.oid == column && is_total(it)) {
+                recipe.totals.insert(column);
+            }
+        }
+        recipe
+    }
+}
