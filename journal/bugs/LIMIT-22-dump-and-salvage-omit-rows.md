@@ -20,7 +20,7 @@
 
 ## Additions to a row that is set aside
 
-This is open. They are listed, and not counted.
+They were listed, and not counted.
 
 Two tablets that each insert an opening stock of 10 store the same cells as two that each count their first 10 bolts. The first must read 10 and the second 20, so no rule is right for the inserted values.
 Later additions could count. To add them on reading would set the row against its indexes and checks. A depot could instead move them to the visible row by two additions, which keep the total even if it is done twice.
@@ -38,3 +38,7 @@ But two depots that each move 10 leave -10 on the hidden row, and if both then m
 
 A row is hidden only on the nodes that have its twin, and for as long as both keep the key. So any move can turn out wrong, and it made a listed shortfall into a wrong total that nobody is told of.
 The expected failure's inserted 10 would not have counted either.
+
+**Now refused (0.6.0).** The argument stands, so `set_merge` and `set_duplicates` refuse to give a table both. The check is in those two calls, and not among the rules that every change of the schema must keep:
+a dump adds the key after its label, so a fleet that has both could not have been restored. Such a table works as before, and `siding.advice` names it. A rule that waits for its key is dropped when the table gets a sum.
+The expected failure now asserts the refusals, and `table_with_a_sum_and_hidden_rows_keeps_both_until_the_advice_is_taken` the rest.

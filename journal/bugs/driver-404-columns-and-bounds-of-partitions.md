@@ -17,3 +17,5 @@ opposite order to clients' (DRIVER-442), and did not survive a fork (DRIVER-439)
 **A wrong guess.** The fix of 405 spared bounds of digits and hyphens, but the values need not be digits (DRIVER-435). Those are left out too. The control that demanded their import now accepts the report. A model that had not written that change agreed.
 
 **Cost.** A table that is partitioned by months as text gets no views, unless its collation is explicit or by bytes.
+
+**Fixed in 0.6.0**, with DRIVER-238, 434 and 439: the catalog derives a partition's columns from its table. See [imported-partitions](../imported-partitions.md).

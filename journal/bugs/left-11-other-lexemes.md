@@ -6,5 +6,9 @@
 
 **Cause.** `rust-stemmers` has older algorithms, which treat `ë`, `ï`, `š`, `ž` and hyphens otherwise. And digits that are not ASCII are taken for blanks, where PostgreSQL takes them for letters.
 
-**Open.** No fix was built. The other stemming crates that were found follow Snowball 3, which is newer than PostgreSQL 15's. Any change must also derive every index again at the upgrade, and a stored `tsvector` with the old lexeme would no longer be found.
-`rare_words_have_postgresqls_lexemes` is expected to fail.
+**Fix.** Decimal digits that are not ASCII count as letters. The French and Finnish stemmers are our own, after Snowball 2.2's algorithms (`values/src/text_search/stemming`).
+Every upgrade derives all index keys again, and 0.6.0 is the last release for which all nodes change together. A plain `tsvector` column keeps its old lexemes, which the changelog says.
+
+**Not chosen.** Most stemming crates follow Snowball 3, which is newer than PostgreSQL 15's. `tantivy-stemmers` has 2.2, but would bring a tokenizer's interface and two crates of Unicode profiles for the sake of two functions.
+
+**Tests.** `--case LEFT-11`, which compares 24,000 random words of each seed with PostgreSQL.

@@ -16,3 +16,6 @@ PostgreSQL does that even if the change is in an unrelated column. Siding then k
 
 **Second reading (2b90e485).** The case is stricter. Its steps are the same, and it takes only the new crew, where it also took NULL.
 It still requires that the query has waited.
+
+**What differs is no bug.** After a change of an unrelated column, PostgreSQL gives the first partner twice and the second never. No order of the two transactions gives that. Siding gives what the query finds if it runs after the writer,
+which is what READ COMMITTED's second test is for. `row_keeps_each_partner_from_a_union_after_an_unrelated_change` asserts that answer.

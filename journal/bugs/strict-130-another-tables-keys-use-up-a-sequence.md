@@ -22,3 +22,6 @@ So a node begins such a sequence after its own counts of all others (`put_off_va
 
 **Fourth fix.** That left values which another node had borrowed from the old sequence. A depot now lends those last, of any sequence with no column (`lent_of_predecessors`). The test is `new_sequence_that_no_column_owns_repeats_borrowed_tickets`.
 Each such loan costs a reading of the saved counts. Two sequences still share one range, so one that is set below values in use repeats them in the end, as in PostgreSQL.
+
+**An application's own keys in a share** have now been tried. A tablet passes over those that it has when it begins to count, and those that a merge puts ahead of its count. One that its own client puts there gets `23505` when the count comes to it,
+exactly as in PostgreSQL, so that is no bug. The manual promised more, and is corrected. Each of the three has a case.

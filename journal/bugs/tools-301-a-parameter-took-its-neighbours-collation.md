@@ -14,5 +14,6 @@
 
 **Second fix.** Types do not tell a text column's `COLLATE "C"` from the default, and a clause that repeats its operand's collation leaves no trace. The binder now tells the call of both.
 
-**What is left.** The "C" of a domain, or of a column that comes through a materialized `WITH` query, still yields to another argument's collation.
-A `name` parameter that has rightly inherited a collation is compared with a bare literal under it, where PostgreSQL fails with `42P22`. The grid first showed that, and now compares with a `text`.
+**Third fix.** The "C" of a domain counts too, of an argument or of a parameter. The binder asks the catalog, so no stored type changes. It also notes which slots of subqueries and `WITH` queries hold such a text.
+
+**What is left.** A `name` parameter that has rightly inherited a collation is compared with a bare literal under it, where PostgreSQL fails with `42P22`. The grid first showed that, and now compares with a `text`.

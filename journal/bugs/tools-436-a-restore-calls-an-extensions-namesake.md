@@ -1,4 +1,4 @@
-# TOOLS-436: a restore calls an extension's namesake (open)
+# TOOLS-436: a restore calls an extension's namesake
 
 **Found by** an independent model-run test of [DRIVER-408's fix](driver-408-extensions-ignored-the-search-path.md), which caused it.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A dump empties the search path, and an extension's functions are found even then. Before that fix both sides called the extension's.
 
-**No fix was tried.** To hide an extension that is off the path would stop programs that work. Name the schema in the function's body.
+**Fix.** An extension's function is not found off the path if a user's function of that name is off the path too. The restore then fails with an error, as PostgreSQL's does, and as it does for any other bare name in a body.
 
-**Tests.** `--case TOOLS-436` is an expected failure.
+**Not chosen.** To hide every extension that is off the path would stop programs that work, and restores of bodies that call an extension in `public`.
+
+**Tests.** `--case TOOLS-436`.

@@ -1,5 +1,5 @@
-"""A check whose function reads another table passes the rehearsal, and then fails the copy."""
-from rig import answer, case, expected_failure
+"""A check whose function reads another table needs that table to be copied first."""
+from rig import answer, case
 from steps_client import run_import
 from steps_photos import postgres
 
@@ -16,10 +16,8 @@ def import_defects(f, check):
     f.expect((state := depot.state("INSERT INTO defects VALUES (2)")) == "23514", f"checked: a bad row gets {state}")
 
 
-@expected_failure
 @case("promise", "DRIVER-407")
 def import_takes_or_names_a_check_that_reads_another_table(f):
-    """Every row meets the check in PostgreSQL, but the other table is still empty on the depot."""
     import_defects(f, "is_grade(grade)")
 
 

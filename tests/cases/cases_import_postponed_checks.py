@@ -1,5 +1,5 @@
 """Importing checks that call functions, some of which would fail if they were added after the rows."""
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_client import run_import
 from steps_photos import postgres
 
@@ -20,10 +20,8 @@ def call_a_helper(f, helper):
         CREATE TABLE defects (grade int CHECK (is_grade(grade)))""")
 
 
-@expected_failure
 @case("promise", "TOOLS-430")
 def import_takes_a_check_whose_function_uses_a_bare_name(f):
-    """The check runs with an empty search path."""
     call_a_helper(f, "is_positive")
 
 

@@ -1,6 +1,7 @@
 """Corners of locking, upserts and text search in which Siding was thought to differ from PostgreSQL."""
 import random
 
+import psycopg
 from cases_sql import after_waiting
 from rig import case, connect
 from steps_photos import postgres
@@ -31,15 +32,21 @@ def row_finds_its_new_partner_in_a_union_that_is_read_twice(f):
                                  f"WITH c AS ({BOTH}) UPDATE jobs SET note = name FROM c WHERE c.id = crew RETURNING note, (SELECT count(*) FROM c)", "south|3")
 
 
-@case("held", "SQL-171")
-def key_share_that_need_not_wait_gives_the_snapshots_row(f):
-    """PostgreSQL gives the new one, if its writer has taken FOR UPDATE."""
+@case("wrong", "SQL-171")
+def key_share_that_need_not_wait_gives_the_new_row_if_its_writer_held_it_for_update(f):
+    def answers(connect_anew):
+        with connect_anew() as reader, connect_anew() as writer:
+            script(f, writer, *CREWS, "INSERT INTO jobs SELECT generate_series(2, 12000)")
+            for turn, lock in enumerate(["", "FOR UPDATE", "FOR NO KEY UPDATE", "WHERE id = 1 FOR UPDATE", "WHERE id = 2 FOR UPDATE", "FOR SHARE"]):
+                script(f, reader, "BEGIN; DECLARE c CURSOR FOR SELECT note FROM jobs WHERE id = 1 FOR KEY SHARE")
+                script(f, writer, f"SELECT FROM jobs {lock}; UPDATE jobs SET note = '{turn}' WHERE id = 1")
+                yield outcome(reader, "FETCH c")
+                script(f, reader, "COMMIT")
+
     node = f.add("node")
-    node.run(CREWS)
-    with connect(node.port) as reader:
-        outcome(reader, "BEGIN; DECLARE c CURSOR FOR SELECT note FROM jobs FOR KEY SHARE")
-        node.run(["SELECT FROM jobs FOR UPDATE; UPDATE jobs SET note = 'new'"])
-        f.expect((found := outcome(reader, "FETCH c")) == "old", f"row: {found}")
+    with postgres() as (url, _):
+        ours, theirs = [*answers(lambda: connect(node.port))], [*answers(lambda: psycopg.connect(url, autocommit=True))]
+    f.expect(ours == theirs, f"rows: {ours}, and PostgreSQL gives {theirs}")
 
 
 @case("promise", "DRIVER-202")

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 
 use crate::Import;
-use crate::source::Table;
+use crate::source::{Table, literal};
 use crate::target::Target;
 
 /// A node keeps a transaction's rows in memory until it commits.
@@ -25,26 +25,26 @@ struct Copy<'a> {
 
 /// Tells how many rows there were.
 pub(crate) fn copy(import: &Import, progress: &(dyn Fn(u64) + Sync)) -> Result<u64> {
-    let mut by_depth = BTreeMap::<usize, Vec<&Table>>::new();
-    import.tables.iter().for_each(|table| {
-        by_depth
-            .entry(import.rules.depth(&table.sql_name))
-            .or_default()
-            .push(table)
-    });
+    // A table comes after its scope parent, and after any that its checks may read, as far as that can be told.
+    let mut stages = BTreeMap::<(usize, bool), Vec<&Table>>::new();
+    for table in &import.tables {
+        let stage = (import.rules.depth(&table.sql_name), table.has_code_in_check);
+        stages.entry(stage).or_default().push(table);
+    }
     let copy = Copy {
         import,
         progress,
         done: AtomicU64::new(0),
         has_failed: AtomicBool::new(false),
     };
-    for tables in by_depth.into_values() {
+    for ((_, runs_code), tables) in stages {
+        let search_path = runs_code.then(|| import.source.search_path()).transpose()?;
         let (jobs, waiting) = (
             import.options.jobs.min(tables.len()),
             Mutex::new(tables.into_iter()),
         );
         let job = || {
-            copy.tables(|| waiting.lock().next())
+            copy.tables(search_path.as_deref(), || waiting.lock().next())
                 .inspect_err(|_| copy.has_failed.store(true, Ordering::Relaxed))
         };
         std::thread::scope(|scope| {
@@ -119,8 +119,18 @@ fn digest(lines: impl BufRead) -> Result<u64> {
 }
 
 impl Copy<'_> {
-    fn tables<'a>(&self, next: impl Fn() -> Option<&'a Table>) -> Result<()> {
+    fn tables<'a>(
+        &self,
+        search_path: Option<&str>,
+        next: impl Fn() -> Option<&'a Table>,
+    ) -> Result<()> {
         let mut target = Target::connect(&self.import.options.to)?;
+        if let Some(path) = search_path {
+            target.run(&format!(
+                "SELECT set_config('search_path', {}, false)",
+                literal(path)
+            ))?;
+        }
         std::iter::from_fn(next).try_for_each(|table| {
             self.table(table, &mut target)
                 .with_context(|| format!("could not copy {}", table.sql_name))

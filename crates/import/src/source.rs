@@ -52,6 +52,8 @@ pub(crate) struct Table {
     pub columns: Vec<Column>,
     /// The SQL names of its partitions, if it is partitioned. They are copied into it.
     pub partitions: Option<Vec<String>>,
+    /// Whether a check of its own calls a user's function, which may read other tables and use bare names.
+    pub has_code_in_check: bool,
 }
 
 impl Table {
@@ -114,7 +116,9 @@ impl Source {
                           FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
                           ORDER BY attnum) AS columns,
                     CASE c.relkind WHEN 'p' THEN ARRAY(SELECT relid::text FROM pg_partition_tree(c.oid) WHERE level > 0)
-                    END AS partitions
+                    END AS partitions,
+                    EXISTS (SELECT FROM pg_constraint k JOIN pg_depend ON (classid, objid) = (k.tableoid, k.oid)
+                            WHERE conrelid = c.oid AND contype = 'c' AND refclassid = 'pg_proc'::regclass) AS has_code_in_check
              FROM {USERS_RELATIONS} AND c.relkind IN ('r', 'p') AND NOT c.relispartition ORDER BY c.relpages DESC, 1, 2"
         )))?;
         let mut tables: Vec<Table> = serde_json::from_str(&listed)?;
@@ -142,6 +146,12 @@ impl Source {
             _holder: holder,
         };
         Ok((replaced == "0").then_some((source, tables)))
+    }
+
+    /// That with which a session of the import's login begins.
+    pub fn search_path(&self) -> Result<String> {
+        let query = "SELECT reset_val FROM pg_settings WHERE name = 'search_path'";
+        Ok(self.start(query)?.read_all()?.trim().to_owned())
     }
 
     pub fn dump(&self, section: Section, tables: &[Table]) -> Result<String> {

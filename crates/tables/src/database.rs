@@ -4,6 +4,7 @@ pub(crate) mod checker;
 pub(crate) mod connection;
 pub(crate) mod locks;
 pub(crate) mod moving;
+mod past_locks;
 pub(crate) mod touches;
 pub(crate) mod transaction;
 pub(crate) mod upkeep;
@@ -38,6 +39,7 @@ use crate::sequences::{EarlierCounts, Sequences};
 pub struct Database {
     store: Arc<Store>,
     pub(crate) locks: Locks,
+    past_locks: parking_lot::Mutex<past_locks::PastLocks>,
     pub(crate) history: Arc<History>,
     pub(crate) touches: Arc<Touches>,
     pub(crate) local_commits: LocalCommits,
@@ -75,6 +77,7 @@ impl Database {
         let ownership = Arc::new(Ownership::new(&store));
         let database = Arc::new(Self {
             locks: Locks::default(),
+            past_locks: Default::default(),
             history: Arc::default(),
             touches: Arc::default(),
             local_commits: LocalCommits::default(),

@@ -1,6 +1,6 @@
 //! FOR UPDATE and its kin.
 
-use siding_tables::Locked;
+use siding_tables::{Locked, RowLock};
 use siding_values::{Result, Value};
 
 use super::buffer::Overwritten;
@@ -35,6 +35,9 @@ impl<'p> LockRows<'p> {
                 transaction.lock_row(&run.shared.snapshot, &slots.table, id, *mode, *wait)?;
             if let Locked::Same(row) | Locked::Changed(row) = &locked {
                 transaction.note_locked_row(&run.shared.snapshot, row);
+                if *mode == RowLock::Update {
+                    transaction.note_held_for_update(id);
+                }
             }
             match locked {
                 Locked::Same(mut row) => {

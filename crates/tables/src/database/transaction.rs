@@ -170,6 +170,8 @@ struct State {
     urgency: priority::Urgency,
     /// The rows that had changed when it locked them, each with the store's sequence number at that time.
     followed_rows: BTreeMap<siding_store::RowId, u64>,
+    /// The rows that its queries have locked `FOR UPDATE`.
+    held_for_update: Vec<siding_store::RowId>,
     /// Whether the commit leaves work for the checker, as a merge does: a conflict, or a child that has to move.
     keeps_notes: bool,
     /// Whether the node is in a fleet with others, once that has been asked.
@@ -441,6 +443,7 @@ impl Transaction {
         if std::mem::replace(&mut self.state.lock().is_over, true) {
             return;
         }
+        self.pass_on_locks_for_update(is_committed);
         // First, since freeing a large transaction's memory takes a while.
         self.release_locks_from(0);
         self.release_schema();

@@ -9,6 +9,7 @@ use super::rows::Change;
 use super::twins::differs_only_by_notes;
 use super::{Isolation, Transaction};
 use crate::database::locks::{AdvisoryKey, Grant, Mode, RowLock, Subject, TableLock, Target, Wait};
+use crate::database::past_locks;
 use crate::errors::{concurrent, schema_moved};
 use crate::read::snapshot::{Lockout, Snapshot};
 use crate::read::writes::{Tick, Write};
@@ -339,9 +340,18 @@ impl Transaction {
             let followed_at = self.state.lock().followed_rows.get(&row).copied();
             followed_at.is_some_and(|it| it > snapshot.stored.sequence())
         };
+        let was_held_for_update = || {
+            let past_locks = self.database().past_locks.lock();
+            past_locks.may_have_been_held_since(row, snapshot.stored.sequence())
+        };
         match is_repeatable {
             false if is_same => Ok(Locked::Same(locked)),
-            false if mode == RowLock::KeyShare && is_held && !was_followed() => {
+            false
+                if mode == RowLock::KeyShare
+                    && is_held
+                    && !was_followed()
+                    && !was_held_for_update() =>
+            {
                 Ok(match locked.as_seen_by(snapshot)? {
                     Some(seen) => Locked::Same(seen),
                     None => Locked::Changed(locked),
@@ -358,6 +368,23 @@ impl Transaction {
                 .map(Locked::Same)
                 .ok_or_else(|| concurrent("update")),
             true => Err(concurrent("update")),
+        }
+    }
+
+    /// To be called when a query has locked a row `FOR UPDATE`.
+    pub fn note_held_for_update(&self, row: RowId) {
+        let rows = &mut self.state.lock().held_for_update;
+        if rows.last() != Some(&row) && rows.len() <= past_locks::ROWS_MAX {
+            rows.push(row);
+        }
+    }
+
+    /// To be called before the locks are released.
+    pub(super) fn pass_on_locks_for_update(&self, is_committed: bool) {
+        let rows = std::mem::take(&mut self.state.lock().held_for_update);
+        if is_committed && !rows.is_empty() {
+            let mut past_locks = self.database().past_locks.lock();
+            past_locks.note_release(&rows, self.database().store().snapshot().sequence());
         }
     }
 
