@@ -37,12 +37,15 @@ pub(crate) fn reshape<'t>(round: &mut Transaction, wanted: &'t [Table]) -> Resul
     }
 
     // Tables can swap names, so each gives its own up before any takes a new one.
-    let mut waiting = Vec::new();
-    for (table, earlier) in changed.iter().zip(&forerunners) {
+    let mut steps = Vec::new();
+    for (table, earlier) in changed.iter().zip(forerunners) {
         let moved = earlier.filter(|it| it.sql_name() != table.sql_name());
-        waiting.push(moved.map(|it| give_up_name(round, it)).transpose()?);
+        let waiting = moved.map(|it| give_up_name(round, it)).transpose()?;
+        steps.push((table, earlier, waiting));
     }
-    for ((table, earlier), waiting) in changed.iter().zip(forerunners).zip(waiting) {
+    // Those that keep their names come first, since only a table that is listed again has its key moved aside.
+    steps.sort_by_key(|(_, earlier, waiting)| earlier.is_none() || waiting.is_some());
+    for (table, earlier, waiting) in steps {
         let defined = define(round, table, earlier, waiting);
         defined.with_context(|| format!("could not make the table {}", table.label()))?;
     }
