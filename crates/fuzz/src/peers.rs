@@ -32,6 +32,7 @@ pub const GREETINGS: Target = Target {
             .unwrap();
         let run = Run { number: 1, id: 2 };
         let hello = Hello {
+            levels: siding_members::own_levels(),
             release: siding_net::Release::own(),
             credential,
             run,

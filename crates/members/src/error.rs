@@ -41,6 +41,19 @@ pub enum Error {
          repeat the call on another depot, or here once there is room"
     )]
     RevocationNotSaved(String),
+    #[error("this release of Siding has no feature \"{0}\"; see siding.features")]
+    UnknownFeature(String),
+    #[error(
+        "the feature \"{feature}\" is not enabled, since these nodes are too old for it: {nodes}. Upgrade or revoke them, or go ahead \
+         without them by SELECT siding.enable_feature('{feature}')"
+    )]
+    FeatureWaits { feature: String, nodes: String },
+    #[error("the feature \"{0}\" is not enabled, and only a full depot can enable it")]
+    FeatureNeedsFullDepot(String),
+    #[error(
+        "a later release of Siding has enabled the feature {0} in this data, whose rules this release does not know; upgrade Siding"
+    )]
+    LaterFeature(String),
     #[error("{0}")]
     Invalid(&'static str),
     #[error(transparent)]
@@ -59,13 +72,16 @@ impl Error {
         match self {
             Self::BadInvite | Self::Invalid(_) => "22023",
             Self::NotEnrolled
+            | Self::FeatureWaits { .. }
+            | Self::FeatureNeedsFullDepot(_)
+            | Self::LaterFeature(_)
             | Self::LastFullDepot(_)
             | Self::LastKeeper(_)
             | Self::StillSending(_)
             | Self::UnjudgedKeeper(_) => "55000",
             Self::RevocationNotSaved(_) => "53100",
             Self::Denied(_) => "42501",
-            Self::UnknownNode(_) => "42704",
+            Self::UnknownNode(_) | Self::UnknownFeature(_) => "42704",
             Self::SharedName { .. } => "42P09",
             Self::Store(error) => error.sqlstate(),
         }

@@ -22,11 +22,13 @@
 //!                          * RETAKEN              -             the same: its time is when it last took a scope on again
 //!                          * COPY_POLICY          StatedPolicy  the same
 //!                          * ABSENT               u32           any other depot
+//!                          * LEVEL                Level         a depot, or the node itself
 //! INVITES   invite           BOOKING              Booking       the same
 //!                            DISOWNED             -             the same
 //!                            REVOKED              -             the same
 //!                            CONFIRMED            -             the same
 //!                            CONTESTED            -             the same
+//!                          * WIPE                 WipeOrder     a node with the `members` right
 //!                            holder(node)         NodeId        a node with the `members` right
 //!                            distrusted(terms)    -             the same
 //!                            claim(node)          Claim         any node, since the value proves itself
@@ -81,9 +83,14 @@ pub(crate) const HANDED_OVER: ColumnId = ColumnId(28);
 /// See [`Member::retaken_at`](crate::Member::retaken_at).
 pub(crate) const RETAKEN: ColumnId = ColumnId(29);
 
+/// See [`Member::level`](crate::Member::level).
+pub(crate) const LEVEL: ColumnId = ColumnId(40);
+/// It is written only beside [`REVOKED`].
+pub(crate) const WIPE: ColumnId = ColumnId(41);
+
 /// Whether a depot writes the column of [`NODES`] with no operator.
 pub(crate) fn is_routine(column: ColumnId) -> bool {
-    [DEPOT_STATE, ABSENT, HANDED_OVER, RETAKEN].contains(&column) || Kind::Placed.has(column)
+    [DEPOT_STATE, ABSENT, HANDED_OVER, RETAKEN, LEVEL].contains(&column) || Kind::Placed.has(column)
 }
 
 /// This node's own [`Enrolment`](crate::admission::Enrolment), in the store's local key space.
@@ -129,7 +136,7 @@ impl Kind {
 
     /// Whether the column is one that a node writes about itself, which takes no right.
     pub fn is_own_word(column: ColumnId) -> bool {
-        Self::Relinquished.has(column) || Self::Namesake.has(column)
+        Self::Relinquished.has(column) || Self::Namesake.has(column) || column == LEVEL
     }
 
     /// The statements of this kind in a row, with their cells.

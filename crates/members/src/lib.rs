@@ -20,6 +20,7 @@ mod directory;
 mod disowning;
 mod error;
 mod expulsion;
+mod features;
 mod format_2;
 mod head_office;
 mod invite;
@@ -40,6 +41,7 @@ mod succession;
 mod terms;
 #[cfg(test)]
 mod tests;
+mod wipe;
 
 pub use admission::{Admitted, Credential, Refusal};
 pub use certificate::Witness;
@@ -47,6 +49,7 @@ pub use depot::{CopyPolicy, Depot, DepotState, StatedPolicy};
 pub use directory::Directory;
 pub use error::{Error, Result};
 pub use expulsion::Expulsion;
+pub use features::{Pose, TEST_FEATURE, check_features, known_features, own_levels};
 pub use head_office::LastFullDepot;
 pub use invite::Invite;
 pub use lapse::Relinquishment;
@@ -60,7 +63,9 @@ pub use placement::{
 pub use restriction::{Restriction, Revocation, ScopeLimit};
 pub use review::Review;
 pub use roster::{Member, Release, Roster, lower};
+pub use siding_crdt::{Feature, Level, Levels};
 pub use slot::SLOTS;
 pub use slots::{ROOMY_SLOTS, TERRITORY};
 pub use succession::Heirs;
 pub use terms::{Rights, Scopes, Terms};
+pub use wipe::{Remains, WipeOrder};

@@ -16,6 +16,7 @@ use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
 use crate::depot::{CopyPolicy, StatedPolicy};
 use crate::directory::Directory;
+use crate::features::KeptFeatures;
 use crate::head_office::LastFullDepot;
 use crate::lapse::{Relinquishment, Standing};
 use crate::latecomers::admission_column;
@@ -23,6 +24,7 @@ use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
 use crate::placement::Statements;
 use crate::roster::most_namesakes;
 use crate::slot::Slot;
+use crate::wipe::{Remains, WipeOrder, may_wipe};
 use crate::{
     Admitted, Credential, Error, Expulsion, Invite, Lineage, Member, Refusal, Result, Revocation,
     Rights, Roster, Scopes, Terms,
@@ -46,7 +48,7 @@ pub enum Caller {
 
 /// The writing side of the membership. A node has one.
 pub struct Membership {
-    store: Arc<Store>,
+    pub(crate) store: Arc<Store>,
     /// Held from reading the roster to committing, so that no slot or invite is given out twice.
     turn: Mutex<()>,
     /// An invite, and the name to use with it, that the disk would not take. Locked before `turn`.
@@ -61,6 +63,7 @@ pub struct Membership {
     namesakes_seen: Mutex<u64>,
     /// While this folder may lack its original's work: whom it has caught up with, and since when.
     heard: Mutex<Option<(BTreeSet<NodeId>, u64)>>,
+    pub(crate) features: KeptFeatures,
 }
 
 impl Membership {
@@ -77,6 +80,7 @@ impl Membership {
                 BTreeSet::new(),
                 (store.options().clock)() / 1_000_000,
             ))),
+            features: KeptFeatures::default(),
             store,
         }
     }
@@ -466,7 +470,7 @@ impl Membership {
     /// Like the calls below, it fails if two nodes that are in use have the name.
     /// Returns the keys that were in good standing until now.
     pub fn revoke(&self, name: &str) -> Result<BTreeSet<NodeId>> {
-        self.revoke_with(name, LastFullDepot::Keep, |_| false)
+        self.revoke_with(name, LastFullDepot::Keep, Remains::Keep, |_| false)
     }
 
     /// [`Self::revoke`], which may also take the fleet's last full depot. If the disk is full, `keep` is given the
@@ -475,6 +479,7 @@ impl Membership {
         &self,
         name: &str,
         last: LastFullDepot,
+        remains: Remains,
         keep: impl FnOnce(Vec<Revocation>) -> bool,
     ) -> Result<BTreeSet<NodeId>> {
         let _turn = self.turn.lock();
@@ -490,7 +495,7 @@ impl Membership {
         let mut change = Change::default();
         let mut revoked = BTreeSet::new();
         let mut spared = BTreeSet::new();
-        for node in nodes {
+        for &node in &nodes {
             for Certificate { claim, .. } in roster.history(node)?.certificates {
                 // A thief can list any number of keys under one name.
                 if change.rows.contains_key(&invite_row(claim.invite)) {
@@ -520,6 +525,11 @@ impl Membership {
         }
         last.check((&roster, own.node), &revoked)?;
         let invites = Vec::from_iter(change.rows.keys().map(|key| key.row));
+        if remains == Remains::Wipe {
+            for node in nodes {
+                self.order_wipe(&mut change, &roster, &own, node)?;
+            }
+        }
         let committed = self.commit(change);
         if matches!(committed, Err(Error::Store(siding_store::Error::DiskFull))) {
             let (now, fleet) = ((self.store.options().clock)(), self.store.fleet());
@@ -533,11 +543,43 @@ impl Membership {
         Ok(revoked)
     }
 
+    /// Adds an order for each enrolment of `node` that is revoked, by `change` or before.
+    fn order_wipe(
+        &self,
+        change: &mut Change,
+        roster: &Roster,
+        own: &Member,
+        node: NodeId,
+    ) -> Result<()> {
+        let role = roster.member(node)?.map(|it| it.role());
+        if role.is_some_and(|role| !may_wipe(own.role(), role)) {
+            return Err(Error::Denied("only a full depot may wipe a depot"));
+        }
+        for Certificate { claim, .. } in roster.history(node)?.certificates {
+            let row = invite_row(claim.invite);
+            if change.rows.contains_key(&row)
+                || roster.objection(claim.invite, node)? == Some(Refusal::Revoked)
+            {
+                change.wipe(
+                    row,
+                    &WipeOrder::new(node, row, roster.credential()?, self.store.key()),
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Shuts out a node whose enrolment is in a batch that is held back.
-    pub fn revoke_newcomer(&self, invite: RowKey) -> Result<()> {
+    pub fn revoke_newcomer(&self, node: NodeId, invite: RowKey, remains: Remains) -> Result<()> {
         let (_turn, mut change) = (self.turn.lock(), Change::default());
-        self.administrator()?;
+        let (roster, _) = self.administrator()?;
         change.state(invite, layout::REVOKED, &());
+        if remains == Remains::Wipe {
+            change.wipe(
+                invite,
+                &WipeOrder::new(node, invite, roster.credential()?, self.store.key()),
+            );
+        }
         self.commit(change)?;
         self.review_revocations()
     }
@@ -814,7 +856,7 @@ impl Membership {
         self.commit(change)
     }
 
-    fn administrator(&self) -> Result<(Roster, Member)> {
+    pub(crate) fn administrator(&self) -> Result<(Roster, Member)> {
         let roster = self.roster();
         match roster.local()?.ok_or(Error::NotEnrolled)? {
             own if own.shut_out.is_some() => Err(Error::Denied("this node has been revoked")),
@@ -836,7 +878,7 @@ impl Membership {
         (self.store.options().clock)() / 1_000_000
     }
 
-    fn commit(&self, change: Change) -> Result<()> {
+    pub(crate) fn commit(&self, change: Change) -> Result<()> {
         let snapshot = self.store.snapshot();
         let mut draft = self.store.draft(&snapshot);
         draft.skip_gate();
@@ -859,7 +901,7 @@ impl Membership {
 
 /// Statements to be committed together.
 #[derive(Default)]
-struct Change {
+pub(crate) struct Change {
     rows: BTreeMap<RowKey, BTreeMap<ColumnId, Vec<u8>>>,
     /// Those of them that take the place of an earlier one. Any other is made only once.
     replaced: BTreeSet<(RowKey, ColumnId)>,
@@ -867,16 +909,22 @@ struct Change {
 }
 
 impl Change {
-    fn state(&mut self, row: RowKey, column: ColumnId, statement: &impl Serialize) {
+    pub(crate) fn state(&mut self, row: RowKey, column: ColumnId, statement: &impl Serialize) {
         self.rows
             .entry(row)
             .or_default()
             .insert(column, encode(statement));
     }
 
-    fn replace(&mut self, node: NodeId, column: ColumnId, statement: &impl Serialize) {
+    pub(crate) fn replace(&mut self, node: NodeId, column: ColumnId, statement: &impl Serialize) {
         self.state(node_row(node), column, statement);
         self.replaced.insert((node_row(node), column));
+    }
+
+    /// It replaces an earlier order, whose signer may have been revoked since.
+    fn wipe(&mut self, invite: RowKey, order: &WipeOrder) {
+        self.state(invite, layout::WIPE, order);
+        self.replaced.insert((invite, layout::WIPE));
     }
 
     fn enrol(&mut self, certificate: &Certificate, kind: Kind) {

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use siding_crdt::Level;
 use siding_store::{
     Cell, ColumnId, Dependency, Document, FleetId, Item, Location, NodeId, Origin, RowKey, ScopeId,
     decode_given_up,
@@ -17,7 +18,8 @@ use crate::certificate::{Certificate, Claim, fleet_of};
 use crate::lapse::Standing;
 use crate::latecomers::{Admission, admission_column};
 use crate::layout::{
-    INVITES, Kind, NODES, RELEASES, decode, invite_row, node_row, release_row, takes_schema_right,
+    INVITES, Kind, LEVEL, NODES, RELEASES, decode, invite_row, node_row, release_row,
+    takes_schema_right,
 };
 use crate::{Error, Result, Rights, Roster};
 
@@ -170,6 +172,9 @@ impl Review {
     /// Whether the cell is one of the few that `node` has reason to write about itself. They go to
     /// every node, and cannot be deleted.
     fn may_say(&self, node: NodeId, cell: &Cell) -> Result<bool> {
+        if cell.column == LEVEL {
+            return Ok(decode::<Level>(&cell.value).is_some() && !self.standings(node)?.is_empty());
+        }
         if Kind::Relinquished.has(cell.column) {
             let is_meant = |terms: &Standing| Kind::Relinquished.column(terms) == cell.column;
             return Ok(cell.value.is_empty() && self.standings(node)?.iter().any(is_meant));

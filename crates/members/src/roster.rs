@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use siding_crdt::Level;
 use siding_store::{
     ColumnId, Dependency, Document, NodeId, NodeRole, RowKey, ScopeId, ScopeSet, Seq, Snapshot,
     decode_given_up,
@@ -72,6 +73,8 @@ pub struct Member {
     pub placeable: Option<ScopeSet>,
     /// What it last gave to `siding.set_copies`.
     pub stated_policy: Option<StatedPolicy>,
+    /// The newest that it was last known to speak.
+    pub level: Level,
 }
 
 impl Member {
@@ -395,6 +398,7 @@ impl Roster {
             scopes,
             depot: depot.map(Arc::new),
             stated_policy: history.stated_policy,
+            level: history.level,
             ever_held: history.ever_held(),
             rescoping: history.latest_change(invite).map(|it| it.number),
             retaken_at: history.micros_of(layout::RETAKEN),
@@ -461,6 +465,7 @@ pub(crate) struct History {
     pub depot_state: DepotState,
     stated_policy: Option<StatedPolicy>,
     mark: Option<u32>,
+    level: Level,
     /// When each statement was made, in microseconds since 1970.
     times: Vec<(ColumnId, u64)>,
 }
@@ -504,6 +509,7 @@ impl History {
                     .unwrap_or_default(),
                 stated_policy: document.value(layout::COPY_POLICY).and_then(decode),
                 mark: document.value(layout::ABSENT).and_then(decode),
+                level: (document.value(layout::LEVEL).and_then(decode)).unwrap_or(Level::FIRST),
                 times,
             },
             |history, (next, _)| history.with(next),

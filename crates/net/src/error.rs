@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use siding_members::Refusal;
 use siding_transport::OtherFleet;
 
+use crate::Outdated;
 use crate::greeting::Rejection;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -75,6 +76,7 @@ impl Trouble {
             Self::Rejecting(Rejection::Version { .. }) => {
                 "both go on working, and will sync once they run the same release"
             }
+            Self::Rejected(Rejection::Upgrading) => "the node works on, and redials",
             Self::Rejected(_) | Self::Rejecting(_) => {
                 "the two will not sync until this is mended; siding.nodes lists the members"
             }
@@ -94,6 +96,7 @@ impl Trouble {
                     | Rejection::BothJoining
                     | Rejection::BothMending
                     | Rejection::MendingAnother
+                    | Rejection::Upgrading
                     | Rejection::Duplicate
             ),
             _ => false,
@@ -105,6 +108,27 @@ impl Trouble {
         match self {
             Self::Rejecting(Rejection::Version { refused, .. }) => Some(*refused),
             _ => None,
+        }
+    }
+
+    /// Which of the two must be upgraded, if that is what is wrong.
+    pub fn outdated(&self) -> Option<Outdated> {
+        let (why, refused, refusing) = match self {
+            Self::Rejected(why) => (why, Outdated::ThisNode, Outdated::Peer),
+            Self::Rejecting(why) => (why, Outdated::Peer, Outdated::ThisNode),
+            _ => return None,
+        };
+        match why {
+            Rejection::TooOldToJoin(_) => Some(refused),
+            Rejection::NoCommonLevel {
+                refused: one,
+                refusing: other,
+            } => Some(if one.newest < other.newest {
+                refused
+            } else {
+                refusing
+            }),
+            _ => self.other_version().map(Outdated::beside),
         }
     }
 

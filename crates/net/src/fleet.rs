@@ -9,6 +9,8 @@ pub(crate) mod expulsions;
 pub(crate) mod last_seen;
 pub(crate) mod mutual_mending;
 pub(crate) mod placement;
+pub(crate) mod releases;
 pub(crate) mod restrictions;
 mod retirement;
 pub(crate) mod standing;
+pub(crate) mod wipe;

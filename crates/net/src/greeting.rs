@@ -7,6 +7,7 @@
 //! ```
 //!
 //! The first eight bytes will never change, so that any two versions can at least say why they cannot talk.
+//! A later release may add to the end of a hello, and this one ignores that. All else is said at the level that the hellos agree on.
 //! A listener shows its own hello only to a caller that it has admitted.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +16,10 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use siding_members::{Credential, Expulsion, Refusal, Relinquishment, Restriction, Witness};
+use siding_members::{
+    Credential, Expulsion, Feature, Level, Levels, Refusal, Relinquishment, Restriction, WipeOrder,
+    Witness,
+};
 use siding_store::{NodeId, ScopeId, Seq, Signature, WriterId};
 use siding_sync::Progress;
 use siding_transport::HopId;
@@ -42,6 +46,7 @@ pub struct Hello {
     pub credential: Credential,
     pub run: Run,
     pub release: Release,
+    pub levels: Levels,
     /// See [`Store::incarnation`](siding_store::Store::incarnation).
     pub incarnation: u64,
     /// Whether the sender started on a full disk, and could not count this run. Its next run then has the same
@@ -90,6 +95,19 @@ pub enum Rejection {
     BothMending,
     #[error("one of the two is damaged, and is busy helping another damaged node")]
     MendingAnother,
+    #[error("the two releases of Siding are too far apart to sync; upgrade the older node")]
+    NoCommonLevel { refused: Levels, refusing: Levels },
+    #[error(
+        "it cannot get a copy, since its release of Siding is too old for the fleet's feature {}; upgrade it",
+        Feature::list(.0)
+    )]
+    TooOldToJoin(Vec<Feature>),
+    /// From the next release, which answers so while it converts its folder.
+    #[error("the refusing node is being upgraded, and will sync when that is done")]
+    Upgrading,
+    /// In place of a [`Refusal::Revoked`], and with what that would have had.
+    #[error("it has been revoked, and is to erase its data")]
+    Wipe(Box<WipeOrder>, Option<Box<Expulsion>>),
 }
 
 /// What may follow the hellos.
@@ -132,6 +150,32 @@ pub enum Notice {
     /// Between depots: the restored regional depots whose word in the membership is still that of their old folders,
     /// each with the number of links from the sender to it.
     Outdated(BTreeMap<NodeId, u8>),
+}
+
+impl Notice {
+    pub(crate) fn level(&self) -> Level {
+        match self {
+            Self::Neighbours { .. }
+            | Self::Rejection { .. }
+            | Self::Failure { .. }
+            | Self::ClockStep { .. }
+            | Self::Joined { .. }
+            | Self::Refreshed { .. }
+            | Self::LastSeenTable { .. }
+            | Self::Arrived { .. }
+            | Self::Enquiry { .. }
+            | Self::Withdrawal { .. }
+            | Self::Statement { .. }
+            | Self::Expulsions { .. }
+            | Self::Tunnel { .. }
+            | Self::Relinquishment { .. }
+            | Self::Copies { .. }
+            | Self::Padding { .. }
+            | Self::Restriction { .. }
+            | Self::Absorbed { .. }
+            | Self::Outdated { .. } => Level::FIRST,
+        }
+    }
 }
 
 /// About one hop of a tunnel. Whoever opens it chooses its id.

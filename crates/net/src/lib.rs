@@ -35,12 +35,15 @@ pub use config::Config;
 pub use error::{Error, Result};
 pub use fleet::catching_up::{note_restored, note_salvaged};
 pub use fleet::collection::Collection;
+pub use fleet::releases::must_be_upgraded;
+pub use fleet::wipe::WIPED;
 pub use greeting::LastSeen;
 pub use network::{CopyProgress, Network};
 pub use peer::pace::Transfer;
 pub use peer::report::PeerReport;
 pub use peer::schedule::SyncMode;
 pub use release::{Outdated, Release};
+pub use siding_members::check_features;
 pub use siding_sync::blobs::{
     Exchange, Undelivered, excuse_missing, forget_backups, note_backed_up,
 };

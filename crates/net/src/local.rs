@@ -8,6 +8,7 @@
 //! net/scrubbed             when the store was last checked and mended    SystemTime
 //! net/backed-up            whether a backup of this node has been made   bool
 //! net/mode                 how much this node syncs                      SyncMode
+//! net/too-old              a depot's word that it must be upgraded       Option<releases::Verdict>
 //! net/run/ | node          the latest run of that node that we met      Run
 //! net/restored/ | node     the id of its latest run on an old folder     u64
 //! net/incarnation/ | node  the one that its receipts were judged by      u64
@@ -31,6 +32,7 @@ pub(crate) const SCRUBBED: &[u8] = b"net/scrubbed";
 pub(crate) const BACKLOGS: &[u8] = b"net/backlog/";
 pub(crate) const BACKED_UP: &[u8] = b"net/backed-up";
 pub(crate) const SYNC_MODE: &[u8] = b"net/mode";
+pub(crate) const TOO_OLD: &[u8] = b"net/too-old";
 
 pub(crate) fn run_key(node: NodeId) -> Vec<u8> {
     [b"net/run/", &node.0[..]].concat()

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_members::{Coverage, LastFullDepot, Member, Membership, Refusal};
+use siding_members::{Coverage, Feature, LastFullDepot, Member, Membership, Refusal, Remains};
 use siding_store::{BlobId, NodeId, Reached, Store, Unsynced};
 use siding_sync::blobs::Exchange;
 use siding_transport::{Dialler, Identity, Listener, TcpDialler, TcpListener};
@@ -222,6 +222,16 @@ impl Network {
         self.node.shut_out()
     }
 
+    /// The enabled features that this node has been told that it is too old for.
+    pub fn unknown_features(&self) -> Vec<Feature> {
+        self.node.unknown_features()
+    }
+
+    /// Whether a depot has ordered this node to erase its folder. It [breaks down](Self::on_breakdown) then.
+    pub fn is_wiped(&self) -> bool {
+        self.node.is_wiped.load(Ordering::Acquire)
+    }
+
     /// Why the fleet does not let `member` in. That may be known before the roster has it.
     pub fn refusal_of(&self, member: &Member) -> Option<Refusal> {
         if member.node == self.node.id {
@@ -232,7 +242,12 @@ impl Network {
 
     /// [`Membership::revoke_with`], which refuses a tablet even if the disk is full. Like the last full depot, it spares a depot whose
     /// rows or attachments this one is still taking over.
-    pub fn revoke(&self, name: &str, last: LastFullDepot) -> Result<BTreeSet<NodeId>> {
+    pub fn revoke(
+        &self,
+        name: &str,
+        last: LastFullDepot,
+        remains: Remains,
+    ) -> Result<BTreeSet<NodeId>> {
         let node = &self.node;
         if last == LastFullDepot::Keep && node.is_depot(node.id) {
             let named = match node.membership.roster().named(name) {
@@ -253,12 +268,12 @@ impl Network {
             node.authority.member(**key).is_none()
                 && foreseen.is_some_and(|it| it.name == name || key.to_string() == name)
         }));
-        let mut revoked = match node.membership.revoke_with(name, last, keep) {
+        let mut revoked = match node.membership.revoke_with(name, last, remains, keep) {
             Err(siding_members::Error::UnknownNode(_)) if !newcomers.is_empty() => BTreeSet::new(),
             outcome => outcome?,
         };
         for (key, invite) in newcomers {
-            node.membership.revoke_newcomer(*invite)?;
+            node.membership.revoke_newcomer(*key, *invite, remains)?;
             revoked.insert(*key);
         }
         Ok(revoked)
@@ -395,6 +410,7 @@ impl Network {
                 .connections()
                 .iter()
                 .filter(has_joined)
+                .filter(|it| it.status().too_old_for.is_empty())
                 .any(|it| self.node.could_supply_copy(&it.line))
     }
 

@@ -24,6 +24,7 @@ use crate::fleet::delivery::Deliveries;
 use crate::fleet::last_seen;
 use crate::fleet::mutual_mending::MutualMending;
 use crate::fleet::placement::Placement;
+use crate::fleet::releases::Releases;
 use crate::fleet::standing::Standing;
 use crate::greeting::Rejection;
 use crate::peer::backlogs::Backlogs;
@@ -103,6 +104,7 @@ pub(crate) struct Node {
     pub standing: Standing,
     pub deliveries: Deliveries,
     pub placement: Placement,
+    pub releases: Releases,
     pub backlogs: Backlogs,
     pub dialling: Schedule,
     pub identity: Identity,
@@ -132,6 +134,8 @@ pub(crate) struct Node {
     /// Why this node cannot sync until it is restarted, if something that it needs has died.
     pub breakdown: watch::Sender<Option<String>>,
     pub is_stopping: AtomicBool,
+    /// Whether it has been ordered to erase its folder.
+    pub is_wiped: AtomicBool,
     /// When a greeting or a connection last failed, with this node damaged and the peer able to supply a new copy.
     pub full_peer_left_at: Mutex<Option<Instant>>,
     /// The invite and name of the options, to fall back on if this node turns out to be revoked.
@@ -144,6 +148,7 @@ impl Node {
     /// Tunnels' packets are handled on `packets`.
     pub fn open(store: Arc<Store>, config: Config, packets: Handle) -> Result<Self> {
         let membership = Arc::new(Membership::new(store.clone()));
+        let releases = Releases::load(&store)?;
         enrol(&membership, &store, &config)?;
         match Lineage::renew(&store) {
             // If this is a copy, no slot or serial value is handed out until that can be recorded.
@@ -236,6 +241,8 @@ impl Node {
             failed_join: watch::Sender::new(None),
             breakdown: watch::Sender::new(None),
             is_stopping: AtomicBool::new(false),
+            is_wiped: AtomicBool::new(false),
+            releases,
             full_peer_left_at: Mutex::default(),
             mutual_mending: MutualMending::default(),
             spare,

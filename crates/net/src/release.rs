@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// The version of all that peers say to each other, sync's frames included.
+/// The version of the greeting. Releases that have the same one go by their [levels](siding_members::Levels), so it need never change again.
 pub const VERSION: u16 = 8;
 
 /// Each version of the greeting, with the first release that spoke it.

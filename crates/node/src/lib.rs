@@ -15,6 +15,7 @@ mod opening;
 mod packing;
 mod parts;
 mod settings;
+mod wiping;
 
 pub use backup::describe_missing;
 pub use login::Password;

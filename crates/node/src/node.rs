@@ -13,11 +13,11 @@ use siding_net::Network;
 use siding_store::Store;
 
 use crate::configuration::{check_tls_options, network_config, store_options};
-use crate::damage;
 use crate::login::Password;
 use crate::opening::open_store;
 use crate::parts::{Parts, Ports};
 use crate::settings::Settings;
+use crate::{damage, wiping};
 
 const REOPEN_INTERVAL: Duration = Duration::from_millis(500);
 const RELEASE_INTERVAL: Duration = Duration::from_millis(2);
@@ -96,16 +96,23 @@ impl Node {
 
     fn run_once(&self, ports: &Ports, on_start: impl Fn(SocketAddr)) -> Result<()> {
         let store = open_store(&self.settings.data, store_options(&self.settings))?;
+        let mut is_wiped = false;
         let outcome = match self.start(&store, ports) {
             Ok(parts) => {
                 let outcome = self.serve(&store, &parts, ports.sql.local_addr()?, on_start);
+                let network = parts.network.clone();
                 drop(parts);
+                is_wiped = network.is_wiped();
+                drop(network);
                 store.close();
                 outcome
             }
             Err(error) => damage::prepare_another_start(&store, error),
         };
         self.release(store);
+        if is_wiped {
+            return wiping::wipe(&self.settings.data);
+        }
         outcome
     }
 

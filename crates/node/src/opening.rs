@@ -8,6 +8,7 @@ use siding_store::Store;
 use siding_tables::Database;
 
 pub fn open_store(folder: &Path, options: siding_store::Options) -> Result<Arc<Store>> {
+    crate::wiping::refuse_wiped(folder)?;
     ensure!(
         !siding_backup::is_unfinished(folder),
         "the restore into {} did not finish; run it again",

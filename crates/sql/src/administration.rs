@@ -6,6 +6,7 @@
 mod advice;
 mod attachments;
 mod duplicates;
+mod features;
 mod history;
 mod labels;
 mod lost_updates;
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 pub use labels::labels;
 pub use relations::{open, relation, relations, rows};
-use siding_members::{CopyPolicy, LastFullDepot, Scopes, Terms};
+use siding_members::{CopyPolicy, LastFullDepot, Remains, Scopes, Terms};
 use siding_store::{Dot, Reached, ScopeId};
 use siding_tables::catalog::{Mode, ScopeRule};
 use siding_tables::{Oid, RowId, TableLock, Wait, from_coded, from_members, from_store};
@@ -37,6 +38,7 @@ const ALL_SCOPES: &str = "[0:0]={everything}";
 
 pub fn declare(library: &mut Library) {
     duplicates::declare(library);
+    features::declare(library);
     history::declare(library);
     lost_updates::declare(library);
     priority::declare(library);
@@ -57,7 +59,7 @@ pub fn declare(library: &mut Library) {
         Body::Set(|call| call.rows(invites(call, call.value(0).as_int().unwrap_or(0), 1)?)),
     );
     command(
-        "siding.revoke(node text, force bool = false) -> void",
+        "siding.revoke(node text, force bool = false, wipe bool = false) -> void",
         Body::Scalar(revoke),
     );
     command("siding.distrust(node text) -> void", Body::Scalar(distrust));
@@ -262,8 +264,13 @@ fn forced(force: &Value) -> LastFullDepot {
 
 fn revoke(call: &Call) -> Result<Value> {
     let (runner, name) = (lasting_administrator(call)?, call.text(0));
+    let remains = if call.value(2).is_true() {
+        Remains::Wipe
+    } else {
+        Remains::Keep
+    };
     let revoked = (runner.engine().network)
-        .revoke(name, forced(call.value(1)))
+        .revoke(name, forced(call.value(1)), remains)
         .map_err(from_network)?;
     // A second device that has been offline ever since looks just like an emptied one.
     if revoked.len() > 1 {

@@ -60,7 +60,7 @@ pub(crate) struct ThisNode {
     pub name: String,
     pub key: String,
     pub version: &'static str,
-    /// Whether it has met a peer of a later release, with which it cannot sync.
+    /// Whether it is too old for a feature of its fleet, or for a peer that it has met.
     pub needs_upgrade: bool,
     pub holds: String,
     /// Whether `nodes` has the whole fleet, and not just the peers.
@@ -107,6 +107,11 @@ impl Watcher {
             warnings.push(format!(
                 "This node is shut out, so its commits reach nobody: {reason}."
             ));
+        }
+        let unknown = network.unknown_features();
+        if !unknown.is_empty() {
+            let why = siding_net::must_be_upgraded(&unknown);
+            warnings.push(format!("It still delivers its work, but {why}."));
         }
         warnings.extend(warnings_about_disk(&self.sources.store));
         let mut members = roster.members().unwrap_or_else(|error| {
@@ -217,9 +222,10 @@ impl Watcher {
             name: own.map_or_else(|| store.node().to_string(), |own| own.name.clone()),
             key: store.node().to_string(),
             version: env!("CARGO_PKG_VERSION"),
-            needs_upgrade: peers
-                .iter()
-                .any(|it| it.outdated == Some(Outdated::ThisNode)),
+            needs_upgrade: !network.unknown_features().is_empty()
+                || peers
+                    .iter()
+                    .any(|it| it.outdated == Some(Outdated::ThisNode)),
             holds: own.map_or_else(String::new, |own| own.scopes.to_string()),
             lists_fleet: *snapshot.holdings() == ScopeSet::Everything
                 || network.local_address().is_some(),

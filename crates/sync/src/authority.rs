@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use siding_crdt::{Feature, Level};
 use siding_store::{
     Ceiling, Cell, ColumnId, Departure, Dependency, Item, NodeId, NodeRole, RowKey, ScopeId,
     ScopeSet, SignedMove, Snapshot,
@@ -120,6 +121,16 @@ pub trait Authority: Send + Sync {
     /// The members that are not revoked, each with the scopes that it is to hold. None if they
     /// cannot be read.
     fn members(&self) -> Vec<(NodeId, ScopeSet)>;
+
+    /// The features that the newest snapshot has enabled. Called often.
+    fn features(&self) -> siding_store::Result<Arc<[Feature]>> {
+        Ok(Arc::default())
+    }
+
+    /// The newest level that this node speaks, or that another member was last known to.
+    fn level(&self, _node: &NodeId) -> Level {
+        Level::FIRST
+    }
 
     /// Whether a node is one of the [members](Self::members), rather than revoked or replaced.
     fn is_standing(&self, node: &NodeId) -> bool {

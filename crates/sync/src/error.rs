@@ -21,6 +21,12 @@ pub enum Error {
         /// The peer's.
         theirs: u8,
     },
+    /// A batch enables a feature that this node is too old for. It ends no session.
+    #[error("the peer's changes need a later release of Siding")]
+    TooOld(siding_crdt::Feature),
+    /// A bug would have sent the peer what it cannot read.
+    #[error("internal error: a frame is of a later level than the connection has agreed on")]
+    AboveLevel,
     /// The same as `Malformed`, for strict mode.
     #[error("the peer sent a strict transaction that cannot be used: {0}")]
     Strict(String),

@@ -23,12 +23,7 @@ pub fn bulk(body: &[u8]) -> Result<()> {
     if Continuation::decode(&sealed)?.is_some() {
         return Ok(());
     }
-    let chunk = Frame::decode(&sealed)?.chunk;
-    if chunk.is_empty() {
-        Ok(())
-    } else {
-        crate::proto::chunk::decode(chunk, |_| Ok(()))
-    }
+    Frame::decode(&sealed)?.visit_items(|_| Ok(()))
 }
 
 /// Decodes a body as a parcel, with its rows.

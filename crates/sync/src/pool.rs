@@ -170,3 +170,9 @@ impl Drop for PoolChannel {
 pub(crate) fn check_frame(frame: &[u8]) -> Result<()> {
     Message::decode_all(frame).map(drop)
 }
+
+/// That of the latest message in a frame.
+pub(crate) fn level_of(frame: &[u8]) -> Result<siding_crdt::Level> {
+    let levels = Message::decode_all(frame)?.into_iter().map(|it| it.level());
+    Ok(levels.max().unwrap_or_default())
+}

@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use siding_crdt::{Feature, Level};
 use siding_store::{Dependency, Doubt, NodeId, ScopeId, ScopeSet, Seq, Store};
 
 use crate::apply::merge::find_refusal;
@@ -281,6 +282,15 @@ impl Replica {
     /// The transfers and the store as they are now.
     pub(crate) fn view(&self) -> InboxView {
         self.inbox.lock().view(&self.store)
+    }
+
+    /// Whether a batch that is not applied yet enables a feature which a node of this level is too old for.
+    pub(crate) fn stages_feature_beyond(&self, level: Level) -> bool {
+        let transfers = self.inbox.lock().transfers.clone();
+        let mut items = transfers.iter().flat_map(|it| &it.requirements.catalog);
+        items.any(|item| {
+            Feature::stated_in(item.key, &item.cells).is_some_and(|it| it.level > level)
+        })
     }
 
     /// Received batches that can become visible. Run each on a thread of its own, and ask again at

@@ -38,6 +38,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use siding_crdt::Level;
 use siding_store::{BlobId, Dependency, Document, NodeId, RowKey, Version, WriterId};
 
 pub use channel::Channel;
@@ -134,6 +135,22 @@ impl Message {
     fn encode(&self) -> Bytes {
         encode(self).into()
     }
+}
+
+pub(crate) fn level_of(frame: &[u8]) -> Result<Level> {
+    let message = postcard::from_bytes(frame).map_err(|_| malformed("it cannot be read"))?;
+    Ok(match message {
+        Message::Part { .. }
+        | Message::Prepare { .. }
+        | Message::Confirm { .. }
+        | Message::Discard { .. }
+        | Message::Decided { .. }
+        | Message::Stored { .. }
+        | Message::Applied { .. }
+        | Message::Enquire { .. }
+        | Message::NoRoom { .. }
+        | Message::Forgotten { .. } => Level::FIRST,
+    })
 }
 
 /// A message that needs the disk, on its way to the [`Participant`].

@@ -148,7 +148,10 @@ impl Line {
     /// Opens our next lane. Nodes of other releases know only those up to the greeting, and must be able to read that.
     pub async fn open_lane(&self) -> io::Result<FrameWriter> {
         let stream = Handle::clone(&self.handle).open_send_stream().await?;
-        Ok(FrameWriter(stream))
+        Ok(FrameWriter {
+            stream,
+            check: None,
+        })
     }
 
     pub fn reading(&self) -> Reading {
@@ -267,11 +270,24 @@ impl Line {
 }
 
 /// The sending end of a lane.
-pub struct FrameWriter(SendStream);
+pub struct FrameWriter {
+    stream: SendStream,
+    check: Option<Box<FrameCheck>>,
+}
+
+type FrameCheck = dyn Fn(&[u8]) -> io::Result<()> + Send + Sync;
 
 impl FrameWriter {
+    /// From now on, a frame that fails `check` is not written.
+    pub fn check_with(&mut self, check: impl Fn(&[u8]) -> io::Result<()> + Send + Sync + 'static) {
+        self.check = Some(Box::new(check));
+    }
+
     /// Queues a frame, waiting while the lane's buffer is full.
     pub async fn write(&mut self, frame: Bytes) -> io::Result<()> {
+        if let Some(check) = &self.check {
+            check(&frame)?;
+        }
         let mut header = BytesMut::with_capacity(5);
         let mut length = frame.len();
         while length >= 0x80 {
@@ -279,12 +295,15 @@ impl FrameWriter {
             length >>= 7;
         }
         header.put_u8(length as u8);
-        Ok(self.0.send_vectored(&mut [header.freeze(), frame]).await?)
+        Ok(self
+            .stream
+            .send_vectored(&mut [header.freeze(), frame])
+            .await?)
     }
 
     /// Waits until the peer has acknowledged all that was written.
     pub async fn flush(&mut self) -> io::Result<()> {
-        Ok(self.0.flush().await?)
+        Ok(self.stream.flush().await?)
     }
 }
 

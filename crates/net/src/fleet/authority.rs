@@ -512,6 +512,17 @@ impl siding_sync::Authority for Authority {
         is_news || have_grants_changed || earlier != depot_news
     }
 
+    fn features(&self) -> siding_store::Result<Arc<[siding_members::Feature]>> {
+        self.membership.features()
+    }
+
+    fn level(&self, node: &NodeId) -> siding_members::Level {
+        if *node == self.store.node() {
+            return siding_members::own_levels().newest;
+        }
+        self.member(*node).map(|it| it.level).unwrap_or_default()
+    }
+
     fn review(&self, arriving: &[&Item]) -> Arc<dyn siding_sync::Review> {
         Arc::new(Verdicts(Review::new(
             self.store.fleet(),

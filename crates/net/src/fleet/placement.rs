@@ -236,7 +236,9 @@ impl Node {
     fn sight(&self, census: &Census) -> Sight {
         let (mut sight, mut told) = (Sight::default(), Vec::new());
         for connection in self.connections() {
-            if !connection.line.is_silent() && self.is_depot(connection.peer) {
+            // The copies of one that is too old fall behind.
+            let answers = !connection.line.is_silent() && !self.is_too_old(&connection);
+            if answers && self.is_depot(connection.peer) {
                 sight.contacts.insert(connection.peer);
                 told.push(connection.neighbours());
             }
@@ -249,6 +251,7 @@ impl Node {
             })
             .collect();
         sight.near.extend(&sight.contacts);
+        sight.near.extend(self.releases.upgrading_depots());
         sight
     }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use siding_members::{Caller, Refusal, Witness};
+use siding_members::{Caller, Refusal, Witness, own_levels};
 use siding_store::NodeId;
 use siding_sync::{Role, Session};
 use siding_transport::{FrameWriter, Line, Link, Listener, TcpListener};
@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::error::Trouble;
 use crate::fleet::expulsions;
+use crate::fleet::releases::Agreement;
 use crate::greeting::{
     Hello, LARGEST_FRAME, Notice, Rejection, Run, decode_opening, encode, encode_opening,
 };
@@ -194,9 +195,14 @@ async fn call(
         // The peer has called us already, and that connection is to stand for this address.
         node.peers.lock()[callee].node = Some(peer);
     }
-    let hello = answer
-        .map_err(Trouble::Rejecting)?
-        .map_err(Trouble::Rejected)?;
+    let hello = match answer.map_err(Trouble::Rejecting)? {
+        Ok(hello) => hello,
+        Err(rejection) => {
+            let hear = move |node: &Arc<Node>| node.hear_rejection(peer, rejection);
+            return Err(Trouble::Rejected(node.blocking(hear).await?));
+        }
+    };
+    let credential = hello.credential.clone();
     let admitted = node
         .blocking(move |node| node.admit(line, session, &hello))
         .await?;
@@ -216,12 +222,8 @@ async fn call(
             Ok(connection)
         }
         Err(rejection) => {
-            say_last(
-                &link.line,
-                &mut ours.greeting,
-                encode(&Notice::Rejection(rejection.clone())),
-            )
-            .await;
+            let farewell = Notice::Rejection(node.with_wipe_order(rejection.clone(), &credential));
+            say_last(&link.line, &mut ours.greeting, encode(&farewell)).await;
             Err(Trouble::Rejecting(rejection))
         }
     }
@@ -232,7 +234,9 @@ async fn answer(node: &Arc<Node>, mut link: Link) -> Result<(), Trouble> {
     let line = link.line.clone();
     let mut theirs = link.accept_lanes().await?;
     let mut ours = link.open_lanes().await?;
-    let admitted = match decode_opening::<Hello>(&theirs.greeting.read(LARGEST_FRAME).await?) {
+    let hello = decode_opening::<Hello>(&theirs.greeting.read(LARGEST_FRAME).await?);
+    let credential = hello.as_ref().ok().map(|it| it.credential.clone());
+    let admitted = match hello {
         Ok(hello) => {
             let session = Session::new(node.replica.clone(), NodeId(line.peer_key), Role::Listener);
             // A job cannot be taken back, so the caller waits here, where the wait ends with its connection.
@@ -257,12 +261,12 @@ async fn answer(node: &Arc<Node>, mut link: Link) -> Result<(), Trouble> {
             Ok(())
         }
         Err(rejection) => {
-            say_last(
-                &link.line,
-                &mut ours.greeting,
-                encode_opening(&Err::<Hello, _>(&rejection)),
-            )
-            .await;
+            let farewell = match &credential {
+                Some(credential) => node.with_wipe_order(rejection.clone(), credential),
+                None => rejection.clone(),
+            };
+            let farewell = encode_opening(&Err::<Hello, _>(farewell));
+            say_last(&link.line, &mut ours.greeting, farewell).await;
             Err(Trouble::Rejecting(rejection))
         }
     }
@@ -284,6 +288,7 @@ impl Node {
             credential: self.membership.credential()?,
             run: self.catch_up.run,
             release: Release::own(),
+            levels: own_levels(),
             incarnation: self.store.incarnation(),
             is_read_only: !self.catch_up.is_counted,
             joining: self.has_no_copy_to_give(),
@@ -330,6 +335,11 @@ impl Node {
         if let Some(rejection) = self.refusal_for_lack_of_copy(&line, hello) {
             return Ok(Err(rejection));
         }
+        // One that is shut out must hear of that, and of a wipe, however old it is.
+        let is_shut_out = (self.authority.member(peer)).is_some_and(|it| it.shut_out.is_some());
+        if !is_shut_out && let Some(rejection) = self.refusal_of_release(hello)? {
+            return Ok(Err(rejection));
+        }
         let caller = if line.is_named {
             Caller::ThisNode
         } else {
@@ -338,6 +348,10 @@ impl Node {
         let admitted = match self.membership.admit(peer, &hello.credential, caller)? {
             Ok(admitted) => admitted,
             Err(refusal) => return Ok(Err(self.rejection(peer, hello.credential.seat(), refusal))),
+        };
+        let agreement = match Agreement::with(hello.levels) {
+            Ok(agreement) => agreement,
+            Err(rejection) => return Ok(Err(rejection)),
         };
         self.take_any_offer(hello)?;
         self.authority.set_may_go_back(peer, hello.may_go_back);
@@ -373,7 +387,14 @@ impl Node {
             .saturating_sub(now as i64)
             .saturating_add(delay.as_micros() as i64);
         Ok(Ok((
-            Connection::new(self, line, session, admitted.member.name, hello, skew),
+            Connection::new(
+                self,
+                line,
+                session,
+                admitted.member.name,
+                (hello, agreement),
+                skew,
+            ),
             reply,
         )))
     }
@@ -409,10 +430,8 @@ impl Node {
     /// Only members get a row in the table of peers, or strangers could make it grow.
     fn note_refused_caller(&self, line: &Line, trouble: Trouble) {
         let caller = NodeId(line.peer_key);
-        if !matches!(
-            trouble,
-            Trouble::Rejecting(Rejection::Membership(..) | Rejection::Version { .. })
-        ) {
+        let is_for_membership = matches!(trouble, Trouble::Rejecting(Rejection::Membership(..)));
+        if !is_for_membership && trouble.outdated().is_none() {
             return;
         }
         match self.peers.lock().met.get_mut(&caller) {
@@ -461,6 +480,12 @@ impl Node {
             .map(|dial| match &dial.trouble {
                 Some(Trouble::Rejected(Rejection::Membership(Refusal::UnknownIssuer, _))) => None,
                 Some(Trouble::Rejected(why @ Rejection::Membership(..))) => {
+                    Some(format!("{} refused this node: {why}", dial.address))
+                }
+                // A damaged node goes back to the database that it has.
+                Some(Trouble::Rejected(why @ Rejection::TooOldToJoin(_)))
+                    if !self.store.needs_salvage() =>
+                {
                     Some(format!("{} refused this node: {why}", dial.address))
                 }
                 _ => None,

@@ -157,7 +157,7 @@ impl Candidate {
     fn new(connection: &Arc<Connection>, ends: [Arc<Member>; 2]) -> Self {
         let status = connection.status();
         let state = CandidateState {
-            answers: !connection.line.is_silent(),
+            answers: !connection.line.is_silent() && status.peer_too_old_for.is_empty(),
             is_sound: is_sound(&status),
             holds_back: status.peer_holds_back,
             has_joined: connection.peer_has_joined.load(Ordering::Relaxed),
@@ -200,12 +200,14 @@ impl Node {
             candidates.extend(peer.map(|peer| Candidate::new(connection, [own.clone(), peer])));
         }
         let mut last = self.candidates.lock();
-        if *last == candidates {
+        let has_news_of_upgrades = self.releases.has_news_of_upgrades();
+        if *last == candidates && !has_news_of_upgrades {
             return;
         }
         *last = candidates;
 
-        let (mut contacts, mut hubs) = (BTreeSet::new(), Vec::new());
+        let upgrading = self.releases.upgrading_depots().into_iter();
+        let (mut contacts, mut hubs) = (BTreeSet::from_iter(upgrading.map(short_id)), Vec::new());
         let (mut answering, mut holding_back) = (Vec::new(), Vec::new());
         for Candidate {
             ends: [_, depot],

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
-use siding_members::Member;
+use siding_members::{Feature, Member};
 use siding_store::{Doubt, NodeId, ScopeId};
 use siding_sync::Wait;
 
-use crate::Outdated;
 use crate::error::Trouble;
 use crate::fleet::collection::scope_name;
 use crate::greeting::Rejection;
@@ -19,6 +18,7 @@ use crate::peer::connection::Connection;
 use crate::peer::pace::Transfer;
 use crate::peer::schedule::PAUSED;
 use crate::peer::table::{Peer, Totals};
+use crate::{Outdated, must_be_upgraded};
 
 /// How sync with one peer stands. Counts are since this node started.
 #[derive(Clone, Debug)]
@@ -47,7 +47,7 @@ pub struct PeerReport {
     pub held_back: bool,
     /// Whether it does not take this node for a member of its fleet.
     pub is_refusing: bool,
-    /// Which of the two must be upgraded, if their releases cannot sync.
+    /// Which of the two must be upgraded, if their releases cannot sync, or only one way.
     pub outdated: Option<Outdated>,
     /// Whether two copies of its folder are connected at once.
     pub is_cloned: bool,
@@ -77,6 +77,21 @@ pub(super) fn list_names(names: &BTreeSet<String>) -> String {
         format!("{shown} and {} more", names.len() - SHOWN)
     } else {
         shown
+    }
+}
+
+/// Which of the two is too old for a feature, and what follows from that.
+fn too_old(status: &siding_sync::Status) -> Option<(Outdated, String)> {
+    match (&status.too_old_for[..], &status.peer_too_old_for[..]) {
+        ([], []) => None,
+        ([], features) => Some((
+            Outdated::Peer,
+            format!(
+                "this peer must be upgraded: it delivers its work and receives no rows, since its release is too old for the feature {}",
+                Feature::list(features)
+            ),
+        )),
+        (features, _) => Some((Outdated::ThisNode, must_be_upgraded(features))),
     }
 }
 
@@ -241,7 +256,9 @@ impl Node {
             (None, absence) => failure.or(absence),
         };
         let is_refusing = matches!(trouble, Some(Trouble::Rejected(Rejection::Membership(..))));
-        let other_version = trouble.as_ref().and_then(Trouble::other_version);
+        let too_old = too_old(&status);
+        let outdated =
+            (too_old.as_ref().map(|it| it.0)).or(trouble.as_ref().and_then(Trouble::outdated));
         let shares_name = node.is_some_and(|node| self.has_live_namesake(node));
         let members =
             || members.get_or_init(|| self.membership.roster().members().unwrap_or_default());
@@ -328,6 +345,7 @@ impl Node {
             rows_sent: totals.rows_sent,
             rows_received: totals.rows_received,
             last_error: pause
+                .or(too_old.map(|it| it.1))
                 .or(shortage)
                 .or(debt)
                 .or(refusal)
@@ -342,7 +360,7 @@ impl Node {
             receiving,
             held_back,
             is_refusing,
-            outdated: other_version.map(Outdated::beside),
+            outdated,
             is_cloned: is_cloned(peer),
             round_trip_micros: live
                 .map(|connection| connection.line.reading().round_trip.as_micros() as i64),

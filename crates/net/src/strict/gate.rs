@@ -219,6 +219,7 @@ impl Waiter {
             // A peer that takes no batches can confirm nothing, and the requests would pile up there.
             let channel = connection
                 .filter(|it| !status.peer_out_of_room && !self.node.authority.is_expelled(&it.peer))
+                .filter(|it| !self.node.is_too_old(it))
                 .map(|it| it.strict.channel.clone());
             let peer_applied = status.peer_applied;
             (
@@ -240,7 +241,13 @@ impl Waiter {
     }
 
     fn describe(&self, address: &str, peer: &Required) -> String {
+        let is_too_old = |node| {
+            (self.node.peers.lock().connection_to(node)).is_some_and(|it| self.node.is_too_old(it))
+        };
         match peer.node.and_then(|node| self.node.authority.member(node)) {
+            Some(member) if is_too_old(member.node) => {
+                format!("{} ({address}), which must be upgraded", member.name)
+            }
             Some(member) if self.has_no_room(member.node) => {
                 format!("{} ({address}), whose disk is full or failing", member.name)
             }

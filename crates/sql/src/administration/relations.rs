@@ -11,7 +11,7 @@ use siding_tables::catalog::ScopeRule;
 use siding_tables::{Oid, Snapshot, from_members};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
-use super::{advice, attachments, from_network, history, lost_updates, row_id, rules};
+use super::{advice, attachments, features, from_network, history, lost_updates, row_id, rules};
 use crate::names::SIDING_SCHEMA;
 use crate::runner::Runner;
 
@@ -87,6 +87,7 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
         "object text, problem text, suggestion text",
         advice::rows,
     ),
+    ("features", features::COLUMNS, features::rows),
 ];
 
 /// The same for those that are too large to be read at once. Their OIDs follow the others'.

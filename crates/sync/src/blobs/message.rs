@@ -7,6 +7,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use siding_crdt::Level;
 use siding_store::{
     BlobId, BlobSlice, ColumnId, Dependency, FleetId, NodeId, Signature, Store, Version,
 };
@@ -274,6 +275,33 @@ impl Read {
 pub(crate) fn check_frame(frame: &[u8]) -> Result<()> {
     let as_data = decode::<Data>(frame).map(drop);
     decode::<Control>(frame).map(drop).or(as_data)
+}
+
+pub(crate) fn level_of_control(frame: &[u8]) -> Result<Level> {
+    Ok(match decode(frame)? {
+        Control::Role { .. }
+        | Control::Ask { .. }
+        | Control::Has { .. }
+        | Control::Lacks { .. }
+        | Control::Read { .. }
+        | Control::Offer { .. }
+        | Control::Receipt { .. }
+        | Control::Denial { .. }
+        | Control::ReadSimilar { .. } => Level::FIRST,
+    })
+}
+
+pub(crate) fn level_of_data(frame: &[u8]) -> Result<Level> {
+    Ok(match decode(frame)? {
+        Data::Reply {
+            reply: Reply::Slice { .. } | Reply::Lacks | Reply::Fetching,
+            ..
+        }
+        | Data::News {
+            news: News::Progress(_) | News::Arrived | News::Failed | News::Lost,
+            ..
+        } => Level::FIRST,
+    })
 }
 
 pub(super) fn encode(message: &impl Serialize) -> Bytes {

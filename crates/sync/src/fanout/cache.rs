@@ -11,11 +11,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::error::Result;
+use crate::proto::chunk::Encoding;
 use crate::proto::manifest::{Cursor, Span};
 
 #[derive(Clone, Default)]
 pub(crate) struct Encoded {
     pub chunk: Bytes,
+    /// The best for the peer that it was first made for.
+    pub encoding: Encoding,
     pub items: usize,
     /// Where it stops, if the rows did not all fit.
     pub cut_short_at: Option<Cursor>,

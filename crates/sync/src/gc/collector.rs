@@ -172,6 +172,14 @@ impl Collector {
         (self.store.options().clock)()
     }
 
+    /// Whether a member is sent no rows, and so no epochs. Nothing waits for it: once it is upgraded, it catches up as a restored node does.
+    fn is_too_old(&self, node: &NodeId) -> bool {
+        let features = self.authority.features().unwrap_or_default();
+        features
+            .iter()
+            .any(|it| self.authority.level(node) < it.level)
+    }
+
     /// The other members that hold `scope` and have not answered.
     fn silent(
         &self,
@@ -187,7 +195,7 @@ impl Collector {
         );
         holders
             .map(|(node, _)| *node)
-            .filter(move |node| *node != own && !epoch.has_answered(node))
+            .filter(move |node| *node != own && !epoch.has_answered(node) && !self.is_too_old(node))
     }
 
     fn start_epochs(&self, interval: Duration) {
@@ -239,7 +247,7 @@ impl Collector {
         }
         let (barred_before, barred) = (self.epochs.lock().barred.clone(), RefCell::new(Vec::new()));
         let has_no_more = |author, scope| match self.authority.rights(&author) {
-            Some(rights) if rights.read.contains(scope) => true,
+            Some(rights) if rights.read.contains(scope) => !self.is_too_old(&author),
             // It was not asked, and may yet deliver its last writes.
             Some(rights) if rights.write.contains(scope) => false,
             // A member that has not heard so still takes its backlog. The next wait tells them all, and brings what they have taken.

@@ -9,6 +9,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use siding_crdt::Level;
 
 use crate::error::{Error, Result};
 use crate::pool::recipe::{Name, PIECE_BYTES, Piece, Recipe};
@@ -43,6 +44,21 @@ pub(super) enum Message {
 }
 
 impl Message {
+    /// A mate passes pieces on unread, so what they are pieces of does not matter.
+    pub(super) fn level(&self) -> Level {
+        match self {
+            Self::Mates { .. }
+            | Self::Recipe { .. }
+            | Self::Got { .. }
+            | Self::Read { .. }
+            | Self::Piece { .. }
+            | Self::Crossed { .. }
+            | Self::Forward { .. }
+            | Self::Room { .. }
+            | Self::Carry { .. } => Level::FIRST,
+        }
+    }
+
     pub(super) fn encode(&self, bytes: &mut Vec<u8>) {
         match self {
             Self::Mates(mates) => {

@@ -30,10 +30,64 @@ mod strings;
 mod tests;
 mod words;
 
-pub(crate) use decode::decode;
+use decode::decode;
 pub(crate) use encode::Builder;
 
-use crate::error::Error;
+use bytes::Bytes;
+use siding_crdt::Level;
+use siding_store::Item;
+
+use crate::error::{Error, Result};
+
+/// How a chunk's bytes are to be read. Its frame's envelope says which.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Encoding {
+    #[default]
+    First,
+    /// The same with every bit inverted. It stands for the encoding of a later release.
+    Test,
+}
+
+impl Encoding {
+    const NEWEST_FIRST: [Self; 2] = [Self::Test, Self::First];
+
+    pub(crate) fn level(self) -> Level {
+        match self {
+            Self::First => Level::FIRST,
+            Self::Test => Level::TEST,
+        }
+    }
+
+    /// The best that a peer of this level can read.
+    pub(crate) fn best_for(level: Level) -> Self {
+        let mut all = Self::NEWEST_FIRST.into_iter();
+        all.find(|it| it.level() <= level).unwrap_or_default()
+    }
+
+    /// A chunk of no items is empty.
+    pub(crate) fn encode(self, items: Builder) -> Result<Bytes> {
+        if items.len() == 0 {
+            return Ok(Bytes::new());
+        }
+        let chunk = items.finish()?;
+        Ok(match self {
+            Self::First => chunk.into(),
+            Self::Test => inverted(&chunk).into(),
+        })
+    }
+
+    pub(crate) fn decode(self, chunk: &[u8], visit: impl FnMut(Item) -> Result<()>) -> Result<()> {
+        match self {
+            _ if chunk.is_empty() => Ok(()),
+            Self::First => decode(chunk, visit),
+            Self::Test => decode(&inverted(chunk), visit),
+        }
+    }
+}
+
+fn inverted(bytes: &[u8]) -> Vec<u8> {
+    bytes.iter().map(|byte| !byte).collect()
+}
 
 /// The chunks of earlier releases begin with their number of lanes, which is never this.
 const FIRST_BYTE: u8 = 0;

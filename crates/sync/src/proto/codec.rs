@@ -2,6 +2,7 @@
 //! of a frame.
 
 use bytes::Bytes;
+use siding_crdt::Level;
 
 use crate::error::{Error, Result};
 
@@ -9,8 +10,8 @@ use crate::error::{Error, Result};
 /// arrive.
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
 
-/// The version of the frames that peers send. Staging files, relays and parcels keep them on disk, so a new one needs a migration
-/// (`staging/earlier_protocols.rs`). A new kind of message only needs a new version of the greeting.
+/// The version of the frames of the first level. A frame that needs a later level adds that to it, and lower versions are those
+/// that releases before 0.6.0 have staged (`staging/earlier_protocols.rs`).
 pub(crate) const PROTOCOL_VERSION: u8 = 8;
 
 const CHECKSUM_BYTES: usize = 4;
@@ -21,8 +22,13 @@ const CHECKSUM_BYTES: usize = 4;
 /// ```text
 /// | body ... | protocol version: u8 | BLAKE3 of all before it, first 4 bytes |
 /// ```
-pub(crate) fn seal(mut body: Vec<u8>) -> Bytes {
-    body.push(PROTOCOL_VERSION);
+pub(crate) fn seal(body: Vec<u8>) -> Bytes {
+    seal_at(Level::FIRST, body)
+}
+
+/// The same for a frame that only `level` and later ones can read.
+pub(crate) fn seal_at(level: Level, mut body: Vec<u8>) -> Bytes {
+    body.push(PROTOCOL_VERSION + level.0);
     let checksum = blake3::hash(&body);
     body.extend_from_slice(&checksum.as_bytes()[..CHECKSUM_BYTES]);
     body.into()
@@ -37,6 +43,14 @@ pub(crate) fn unseal(frame: &[u8]) -> Result<&[u8]> {
             theirs,
         }),
     }
+}
+
+/// The level that a frame's envelope names. Its checksum is not checked.
+pub(crate) fn level_of(frame: &[u8]) -> Result<Level> {
+    let theirs = *frame.iter().nth_back(CHECKSUM_BYTES).ok_or(TRUNCATED)?;
+    let ours = PROTOCOL_VERSION;
+    let level = theirs.checked_sub(ours);
+    level.map(Level).ok_or(Error::Version { ours, theirs })
 }
 
 /// The protocol's version and the body, of a frame that any release has sealed.

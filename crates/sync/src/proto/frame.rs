@@ -19,10 +19,14 @@
 //! A head travels with the first rows of its span, which gives its lane and position.
 
 use bytes::Bytes;
-use siding_store::{Dependency, Head, Moves, NodeId, Origin, ScopeId, Signature, WriterId};
+use siding_crdt::Level;
+use siding_store::{Dependency, Head, Item, Moves, NodeId, Origin, ScopeId, Signature, WriterId};
 
 use crate::error::{Error, Result};
-use crate::proto::codec::{ByteReader, MAX_FRAME_BYTES, Put, seal, unseal};
+use crate::proto::chunk::{Builder, Encoding};
+use crate::proto::codec::{
+    ByteReader, MAX_FRAME_BYTES, PROTOCOL_VERSION, Put, level_of, seal, seal_at, unseal, unseal_any,
+};
 use crate::proto::manifest::{Cursor, Manifest, Token};
 
 const BEGINS: u8 = 1;
@@ -58,6 +62,34 @@ pub(crate) struct Frame<'a> {
     pub heads: Vec<Head>,
     /// Empty if there are no items.
     pub chunk: &'a [u8],
+    pub encoding: Encoding,
+}
+
+/// What a frame with no items has for a chunk and its encoding.
+pub(crate) const NO_ROWS: (&[u8], Encoding) = (&[], Encoding::First);
+
+/// `frame` as a peer of this level can read it. Whatever was stored for another peer or came from one, such as a relay, a held
+/// batch or a cached chunk, leaves through here. The same frame always gives the same bytes, so its transfer can be resumed.
+pub(crate) fn fit_to(level: Level, frame: Bytes) -> Result<Bytes> {
+    if level_of(&frame)? <= level {
+        return Ok(frame);
+    }
+    let (stored, mut items) = (Frame::decode(&frame)?, Builder::default());
+    stored.visit_items(|item| {
+        if !items.has_room_for(&item) {
+            return Err(Error::Malformed("its rows do not fit in one chunk"));
+        }
+        items.push(&item);
+        Ok(())
+    })?;
+    let encoding = Encoding::best_for(level);
+    Ok(Frame::encode(
+        stored.beginning.as_ref().map(|(round, it)| (*round, it)),
+        &stored.live_sets,
+        stored.reach,
+        &stored.heads,
+        (&encoding.encode(items)?, encoding),
+    ))
 }
 
 impl<'a> Frame<'a> {
@@ -66,7 +98,7 @@ impl<'a> Frame<'a> {
         live_sets: &[LiveSetPiece],
         reach: Option<Cursor>,
         heads: &[Head],
-        chunk: &[u8],
+        (chunk, encoding): (&[u8], Encoding),
     ) -> Bytes {
         let mut bytes = vec![
             if beginning.is_some() { BEGINS } else { 0 } | if reach.is_none() { ENDS } else { 0 },
@@ -88,12 +120,22 @@ impl<'a> Frame<'a> {
         }
         put_heads(&mut bytes, heads);
         bytes.extend_from_slice(chunk);
-        seal(bytes)
+        seal_at(encoding.level(), bytes)
+    }
+
+    /// It as a later frame of its batch would have it, with no manifest.
+    pub(crate) fn without_beginning(&self) -> Bytes {
+        let rows = (self.chunk, self.encoding);
+        Self::encode(None, &self.live_sets, self.reach, &self.heads, rows)
+    }
+
+    pub(crate) fn visit_items(&self, visit: impl FnMut(Item) -> Result<()>) -> Result<()> {
+        self.encoding.decode(self.chunk, visit)
     }
 
     pub(crate) fn heading(round: u64, manifest: &Manifest) -> Bytes {
         let start = Some(Cursor::default());
-        Self::encode(Some((round, manifest)), &[], start, &[], &[])
+        Self::encode(Some((round, manifest)), &[], start, &[], NO_ROWS)
     }
 
     /// Whether the frame that starts with `prefix` belongs to the batch of the frame before it.
@@ -110,7 +152,14 @@ impl<'a> Frame<'a> {
     }
 
     pub(crate) fn decode(frame: &'a [u8]) -> Result<Self> {
-        let mut reader = ByteReader::new(unseal(frame)?);
+        let (theirs, body) = unseal_any(frame)?;
+        let level = level_of(frame)?;
+        let encoding = Encoding::best_for(level);
+        if encoding.level() != level {
+            let ours = PROTOCOL_VERSION;
+            return Err(Error::Version { ours, theirs });
+        }
+        let mut reader = ByteReader::new(body);
         let flags = reader.byte()?;
         if flags == OFFERS {
             return Self::decode_offer(reader);
@@ -145,6 +194,7 @@ impl<'a> Frame<'a> {
             reach,
             heads: read_heads(&mut reader, flags)?,
             chunk: reader.rest(),
+            encoding,
         })
     }
 
@@ -169,6 +219,7 @@ impl<'a> Frame<'a> {
             reach,
             heads: Vec::new(),
             chunk: &[],
+            encoding: Encoding::First,
         })
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use siding_crdt::{Feature, Level};
 use siding_store::{CollectedRows, Dependency, DotSet, NodeId, ScopeId, ScopeSet, Seq};
 
 use crate::error::{Error, Result};
@@ -171,6 +172,9 @@ pub(crate) struct Terms {
     pub staged: Vec<Staged>,
     /// A batch of yours that I want the rest of. I compare heads as if it were applied.
     pub resume: Option<ResumePoint>,
+    /// The enabled features beyond our level, or beyond the first if I have yet to hear yours. If you are too old for one,
+    /// I send nothing in this round, and still take your batches.
+    pub features: Vec<Feature>,
 }
 
 /// Where an interrupted transfer stopped.
@@ -247,6 +251,31 @@ pub(crate) struct EpochNews {
 }
 
 impl Body {
+    pub(crate) fn level(&self) -> Level {
+        match self {
+            Self::Compare { .. }
+            | Self::Applied { .. }
+            | Self::Take { .. }
+            | Self::Ask { .. }
+            | Self::Answer { .. }
+            | Self::Audit { .. }
+            | Self::Repair { .. }
+            | Self::Repaired { .. }
+            | Self::Inventory { .. }
+            | Self::Differing { .. }
+            | Self::GcEpochs { .. }
+            | Self::Overtake { .. }
+            | Self::Arrived { .. }
+            | Self::CannotResume { .. }
+            | Self::Awaits { .. }
+            | Self::Received { .. }
+            | Self::Way { .. }
+            | Self::Holds { .. }
+            | Self::Keeps { .. }
+            | Self::Piece { .. } => Level::FIRST,
+        }
+    }
+
     /// Those that may be abbreviated.
     pub(crate) fn scope_lists(&mut self) -> Vec<&mut ScopeSet> {
         match self {

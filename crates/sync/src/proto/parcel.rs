@@ -13,7 +13,7 @@ use bytes::Bytes;
 use siding_store::{BlobId, DotSet, FleetId, Head, Item, NodeId, ScopeSet};
 
 use crate::error::{Error, Result};
-use crate::proto::chunk::{self, Builder};
+use crate::proto::chunk::{Builder, Encoding};
 use crate::proto::codec::{ByteReader, Put, seal, unseal};
 use crate::proto::frame::Frame;
 use crate::proto::manifest::{Early, Manifest, Span};
@@ -54,10 +54,9 @@ impl ParcelFrame {
             }
             rows.push(&item);
         }
-        let chunk = match rows.len() {
-            0 => Vec::new(),
-            _ => rows.finish()?,
-        };
+        // It goes on from node to node as it is, so every level must be able to read it.
+        let encoding = Encoding::First;
+        let chunk = encoding.encode(rows)?;
         let (spans, heads): (_, Vec<_>) = lanes.into_iter().unzip();
         let manifest = manifest(spans, early);
         let mut bytes = Vec::new();
@@ -67,7 +66,7 @@ impl ParcelFrame {
             &[],
             None,
             &heads,
-            &chunk,
+            (&chunk, encoding),
         ));
         let bytes = seal(bytes);
         let fits = bytes.len() <= MAX_PARCEL_BYTES;
@@ -82,6 +81,7 @@ impl ParcelFrame {
             beginning: Some((_, found)),
             is_offer: false,
             reach: None,
+            encoding: Encoding::First,
             live_sets,
             mut heads,
             ..
@@ -160,10 +160,7 @@ impl ParcelFrame {
     }
 
     pub(crate) fn visit_items(&self, visit: impl FnMut(Item) -> Result<()>) -> Result<()> {
-        match Frame::decode(&self.batch)?.chunk {
-            [] => Ok(()),
-            rows => chunk::decode(rows, visit),
-        }
+        Frame::decode(&self.batch)?.visit_items(visit)
     }
 }
 

@@ -333,6 +333,10 @@ impl Session {
             else {
                 break;
             };
+            // It may have been shelved only after a feature was enabled.
+            if state.is_peer_too_old()? {
+                break;
+            }
             let peer = state.peer;
             drop(state);
             if let Some((frame, values)) = part_to_send(&parcel, &self.replica, peer, &scopes)? {

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use siding_crdt::Level;
 
 use crate::error::Result;
+use crate::proto::frame::fit_to;
 use crate::session::overtaking::Search;
 use crate::session::passing::Passing;
 use crate::session::relays::Replay;
@@ -33,6 +35,8 @@ impl Demand {
 pub struct Job {
     pub(crate) demand: Demand,
     pub(crate) work: Work,
+    /// That of its connection.
+    pub(crate) level: Level,
 }
 
 pub(crate) enum Work {
@@ -78,9 +82,10 @@ impl Job {
                 .map(|(frame, rest)| (frame, rest.map(Work::Replay)))?,
         };
         Ok((
-            frame,
+            fit_to(self.level, frame)?,
             rest.map(|work| Self {
                 demand: self.demand,
+                level: self.level,
                 work,
             }),
         ))

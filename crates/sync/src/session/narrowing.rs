@@ -11,8 +11,8 @@ use bytes::Bytes;
 use siding_store::{BlobId, Head, LiveSet, ScopeSet};
 
 use crate::error::{Error, Result};
-use crate::proto::chunk::{self, Builder};
-use crate::proto::frame::{Frame, LiveSetPiece};
+use crate::proto::chunk::{Builder, Encoding};
+use crate::proto::frame::{Frame, LiveSetPiece, NO_ROWS};
 use crate::proto::manifest::{Cursor, Manifest};
 use crate::session::pieces;
 
@@ -88,7 +88,7 @@ impl Narrowing {
                     bytes: &bytes,
                     ..piece
                 }];
-                let frame = Frame::encode(None, &pieces, Some(self.written), &[], &[]);
+                let frame = Frame::encode(None, &pieces, Some(self.written), &[], NO_ROWS);
                 narrowed.frames.push_back(frame);
             }
         }
@@ -100,7 +100,7 @@ impl Narrowing {
         let end = pieces::within(end, self.start).min(stop.unwrap_or(narrow.end()));
         let mut builder = Builder::default();
         if !frame.chunk.is_empty() {
-            chunk::decode(frame.chunk, |item| {
+            frame.encoding.decode(frame.chunk, |item| {
                 let Some(index) = narrow.find((item.scope, item.place.writer)) else {
                     return Ok(());
                 };
@@ -150,13 +150,15 @@ impl Narrowing {
             return Err(Error::Malformed("it does not fit its batch"));
         }
         let heads = Vec::from_iter(self.heads.drain(..begun));
-        let chunk = if rows.len() == 0 {
-            Vec::new()
-        } else {
-            rows.finish()?
-        };
+        let chunk = Encoding::First.encode(rows)?;
         self.written = end;
         let reach = (end != narrow.end()).then_some(end);
-        Ok(Frame::encode(None, &[], reach, &heads, &chunk))
+        Ok(Frame::encode(
+            None,
+            &[],
+            reach,
+            &heads,
+            (&chunk, Encoding::First),
+        ))
     }
 }

@@ -645,14 +645,7 @@ impl Passing {
             return Ok(());
         }
         self.is_all_made = frame.reach.is_none() || self.manifest.stops_at(frame.reach);
-        let bytes = Frame::encode(
-            None,
-            &frame.live_sets,
-            frame.reach,
-            &frame.heads,
-            frame.chunk,
-        );
-        self.made.push_back(bytes);
+        self.made.push_back(frame.without_beginning());
         Ok(())
     }
 }

@@ -198,7 +198,7 @@ impl Replay {
         let damaged = |_| StoreError::Damaged("a staging file has changed".into());
         let frame = Frame::decode(&bytes).map_err(damaged)?;
         let stripped = match frame.beginning {
-            Some(_) => Frame::encode(None, &[], frame.reach, &frame.heads, frame.chunk),
+            Some(_) => frame.without_beginning(),
             None => bytes.clone(),
         };
         Ok((stripped, frame.reach))

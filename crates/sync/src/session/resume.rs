@@ -21,11 +21,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use siding_crdt::Level;
 use siding_store::{NodeId, ScopeSet, Seq, Snapshot};
 
 use crate::error::Result;
 use crate::proto::codec::short_hash;
-use crate::proto::frame::{Continuation, Frame};
+use crate::proto::frame::{Continuation, Frame, fit_to};
 use crate::proto::manifest::{Cursor, Lane, Span};
 use crate::proto::message::{ResumePoint, Staged};
 use crate::reconcile::sets::{is_within, position};
@@ -119,7 +120,7 @@ impl Resumption {
     pub(crate) fn plan(
         mut batch: RetainedBatch,
         point: &ResumePoint,
-        round: u64,
+        (round, level): (u64, Level),
         snapshot: &Snapshot,
         scopes: &ScopeSet,
     ) -> Result<Option<Self>> {
@@ -137,7 +138,7 @@ impl Resumption {
         let mut frames = VecDeque::new();
         while let Some(frame) = batch.frames.remove(&cursor) {
             cursor = Frame::decode(&frame)?.reach.unwrap_or(manifest.end());
-            frames.push_back(frame);
+            frames.push_back(fit_to(level, frame)?);
         }
         if let Some(first) = frames.front_mut() {
             *first = continuation(first, point, round);

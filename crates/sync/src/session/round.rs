@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
+use siding_crdt::{Feature, Level};
 use siding_store::{NodeId, NodeRole, ScopeSet, Snapshot, Store, without_hidden};
 
 use crate::authority::scopes_of_visitor;
@@ -149,6 +150,9 @@ pub(crate) struct RoundSetting {
     pub replica: Arc<Replica>,
     pub peer: NodeId,
     pub permissions: Permissions,
+    pub level: Level,
+    /// The enabled features that the peer is too old for. With any, it is sent nothing.
+    pub withheld_for: Vec<Feature>,
     pub follows: bool,
     pub is_alone: bool,
     /// Whether the peer may send batches in this round.
@@ -276,6 +280,7 @@ impl Round {
                 is_over_quota: setting.is_over_quota,
                 staged,
                 resume: resume_point,
+                features: setting.withheld_for.clone(),
             }),
             peer_terms: None,
             resumption: None,
@@ -427,7 +432,8 @@ impl Round {
 
     fn compare(&mut self, terms: Option<Terms>, turn: Turn) -> Result<Option<Body>> {
         match (terms, &self.peer_terms) {
-            (Some(terms), None) if terms.scopes == self.scopes => {
+            (Some(mut terms), None) if terms.scopes == self.scopes => {
+                terms.has_room &= self.setting.withheld_for.is_empty();
                 self.resumption = self.plan_resumption(&terms)?;
                 if terms.resume.is_some() && self.resumption.is_none() {
                     self.is_void = true;
@@ -470,6 +476,7 @@ impl Round {
                 resumed = resumption.frames;
             }
             let opening = Opening {
+                level: self.setting.level,
                 scopes: self.scopes_to_send(&reads),
                 peer_applies: self
                     .scopes_to_send(&applies.unwrap_or(reads.clone()).intersection(&reads)),
@@ -530,7 +537,13 @@ impl Round {
         let comparison = self.comparison.as_ref().expect("the terms come first");
         let snapshot = &comparison.set().shared.snapshot;
         let scopes = self.scopes_to_send(&terms.reads);
-        Resumption::plan(batch, point, self.number, snapshot, &scopes)
+        Resumption::plan(
+            batch,
+            point,
+            (self.number, self.setting.level),
+            snapshot,
+            &scopes,
+        )
     }
 
     /// The rest of the batch that is resumed, if the comparison is not over yet.
@@ -538,6 +551,7 @@ impl Round {
         let frames = std::mem::take(&mut self.resumption.as_mut()?.frames);
         (!frames.is_empty()).then(|| Job {
             demand: Demand::default(),
+            level: self.setting.level,
             work: Work::Made(frames, None),
         })
     }
@@ -643,7 +657,12 @@ impl Round {
                     .offer((&sender.scopes, &permissions.keep), &self.receiver)?,
             );
             let bundles = self.passer.bundles(&sender.scopes, &self.receiver)?;
-            if !bundles.is_empty() {
+            if !bundles.is_empty()
+                && !self
+                    .setting
+                    .replica
+                    .stages_feature_beyond(self.setting.level)
+            {
                 sender.bundles.queue.extend(bundles);
                 (self.setting.replica.wake)();
             }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use siding_crdt::Feature;
 use siding_store::{
     Batch, Dependency, Dot, Head, Item, Link, LiveSet, NodeId, RowKey, ScopeId, ScopeSet, Store,
     VersionVector,
@@ -12,7 +13,6 @@ use siding_store::{
 use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, may_write_everywhere};
 use crate::blobs::StagedWrite;
 use crate::error::{Error, Result};
-use crate::proto::chunk;
 use crate::proto::frame::Frame;
 use crate::proto::manifest::{Cursor, Manifest, Span};
 use crate::reconcile::sets::position;
@@ -374,7 +374,7 @@ impl Payload {
                 current: None,
                 last: None,
             };
-            chunk::decode(frame.chunk, |item| {
+            frame.encoding.decode(frame.chunk, |item| {
                 bounds.check(&item)?;
                 self.add_item(checker, item, &mut addition)
             })?;
@@ -499,6 +499,12 @@ impl Payload {
                 return Err(Error::Forbidden(
                     "a change to the schema or the membership has no good signature".into(),
                 ));
+            }
+            if let Some((authority, _)) = checker.sender
+                && let Some(feature) = Feature::stated_in(item.key, &item.cells)
+                && feature.level > authority.level(&store.node())
+            {
+                return Err(Error::TooOld(feature));
             }
             addition.memory += bytes + KEPT_BYTES * item.cells.len();
             addition.requirements.catalog.push(Arc::new(item.clone()));

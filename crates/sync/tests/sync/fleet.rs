@@ -19,7 +19,7 @@ use siding_sync::{ApplyTask, Authority, Config, Replica, Result, Rights, Role, S
 use tempfile::TempDir;
 
 use crate::link::{End, Link, Step};
-use crate::membership::{Grants, Membership, Roll};
+use crate::membership::{Grants, Levels, Membership, Roll};
 use crate::pooled_end::PooledEnd;
 
 pub const FLEET: FleetId = FleetId([7; 32]);
@@ -162,6 +162,7 @@ pub struct Fleet {
     pub blob_configs: BTreeMap<usize, BlobConfig>,
     /// Whether new links take part in their nodes' pools.
     pub pools_links: bool,
+    pub levels: Levels,
     granted: Grants,
     regional_depots: Arc<Mutex<BTreeSet<NodeId>>>,
     pub tuning: Tuning,
@@ -192,6 +193,7 @@ impl Fleet {
             now: Instant::now(),
             blob_configs: BTreeMap::new(),
             pools_links: false,
+            levels: Levels::default(),
             granted: Grants::default(),
             regional_depots: Arc::default(),
             tuning,
@@ -279,6 +281,7 @@ impl Fleet {
             regional_depots: self.regional_depots.clone(),
             regional_depot: Mutex::new(None),
             census: Mutex::new(None),
+            levels: self.levels.clone(),
         });
         let staging_directory = self.folder(node).join("staging");
         let config = Config {
@@ -428,6 +431,8 @@ impl Fleet {
             end(dialler, listener, Role::Dialler),
             end(listener, dialler, Role::Listener),
         ];
+        let level = self.level(dialler).min(self.level(listener));
+        ends.iter().for_each(|end| end.session.agree_on(level));
         if self.pools_links {
             for (end, peer) in ends.iter_mut().zip([listener, dialler]) {
                 let Node {
@@ -443,6 +448,7 @@ impl Fleet {
             self.serial as usize,
             Link {
                 ends,
+                level,
                 is_silent: false,
                 has_hung_up: false,
             },

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use siding_members::Level;
 use siding_sync::blobs::BlobChannel;
 use siding_sync::strict::{Channel, Participant, Request};
-use siding_sync::{Error, Job, Result, Session};
+use siding_sync::{Error, Job, Result, Session, Stream};
 
 use crate::pooled_end::PooledEnd;
 
@@ -136,6 +137,7 @@ impl End {
 pub struct Link {
     /// The dialler's, then the listener's.
     pub ends: [End; 2],
+    pub level: Level,
     /// Nothing moves on a link that is silent, but neither session knows.
     pub is_silent: bool,
     /// An error ends a connection, so it must never be heard again.
@@ -155,6 +157,7 @@ impl Link {
                 let Some(frame) = sender.session.next_control(now)? else {
                     return Ok(false);
                 };
+                Stream::Control.check(&frame, self.level)?;
                 sender.control.push_back(frame);
             }
             Step::TakeJob => {
@@ -174,6 +177,7 @@ impl Link {
                     return Ok(false);
                 };
                 let (frame, rest) = job.run()?;
+                Stream::Bulk.check(&frame, self.level)?;
                 match &mut sender.pooled {
                     Some(pooled) => pooled.unsent.push_back(frame),
                     None => sender.bulk.push_back(frame),
@@ -202,6 +206,7 @@ impl Link {
                 let Some(frame) = sender.channel.next_frame()? else {
                     return Ok(false);
                 };
+                Stream::Strict.check(&frame, self.level)?;
                 sender.strict.push_back(frame);
             }
             Step::DeliverStrict => {
@@ -214,6 +219,7 @@ impl Link {
                 let Some(frame) = sender.blobs.next_control(now) else {
                     return Ok(false);
                 };
+                Stream::BlobControl.check(&frame, self.level)?;
                 sender.blob_control.push_back(frame);
             }
             Step::DeliverBlobControl => {
@@ -227,6 +233,7 @@ impl Link {
                 let Some(frame) = sender.session.next_blob_data(&sender.blobs, now)? else {
                     return Ok(false);
                 };
+                Stream::BlobData.check(&frame, self.level)?;
                 sender.blob_data.push_back(frame);
             }
             Step::DeliverBlobData => {
@@ -248,6 +255,7 @@ impl Link {
                 let Some(frame) = sender.session.next_parcel(now)? else {
                     return Ok(false);
                 };
+                Stream::Parcels.check(&frame, self.level)?;
                 sender.parcels.push_back(frame);
             }
             Step::DeliverParcel => {

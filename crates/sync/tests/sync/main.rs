@@ -19,6 +19,7 @@ mod pooled_end;
 mod pooling;
 mod regional_depots;
 mod relays;
+mod releases;
 mod resuming;
 mod returning;
 mod rush;

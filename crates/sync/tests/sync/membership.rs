@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use siding_members::{Census, lower};
+use siding_members::{Census, Feature, Level, Roster, lower};
 use siding_store::{
     Cell, ColumnId, Dependency, Item, Location, NodeId, NodeRole, Origin, RowKey, ScopeId,
     ScopeSet, Seq, Store, TableId, WriterId,
@@ -22,6 +22,9 @@ pub type Roll = BTreeMap<NodeId, Rights>;
 /// fleet the grant of a scope travels with whatever is written under it.
 pub type Grants = Arc<Mutex<BTreeMap<NodeId, ScopeSet>>>;
 
+/// The newest level of each node that has been upgraded. The whole fleet shares one.
+pub type Levels = Arc<Mutex<BTreeMap<NodeId, Level>>>;
+
 pub struct Membership {
     pub store: Weak<Store>,
     pub roll: Mutex<Roll>,
@@ -32,6 +35,7 @@ pub struct Membership {
     pub regional_depot: Mutex<Option<(NodeId, Weak<Store>)>>,
     /// What this node has heard of the depots, in the runs that have placement.
     pub census: Mutex<Option<Census>>,
+    pub levels: Levels,
 }
 
 impl Membership {
@@ -99,7 +103,20 @@ impl Authority for Membership {
             .collect()
     }
 
+    fn features(&self) -> siding_store::Result<Arc<[Feature]>> {
+        let snapshot = self.store.upgrade().unwrap().snapshot();
+        if snapshot.row_count(Feature::TABLE) == 0 {
+            return Ok(Arc::default());
+        }
+        Ok(Roster::new(&snapshot).features()?.into())
+    }
+
+    fn level(&self, node: &NodeId) -> Level {
+        self.levels.lock().get(node).copied().unwrap_or_default()
+    }
+
     fn review(&self, arriving: &[&Item]) -> Arc<dyn Review> {
+        let arriving = arriving.iter().filter(|it| it.key.table != Feature::TABLE);
         let stored = self
             .store
             .upgrade()
@@ -109,7 +126,7 @@ impl Authority for Membership {
             .documents();
         let cells = stored
             .flat_map(|row| row.unwrap().1.into_cells())
-            .chain(arriving.iter().flat_map(|item| item.cells.clone()));
+            .chain(arriving.flat_map(|item| item.cells.clone()));
         let lists = cells.filter(|cell| cell.column == ColumnId::FIRST_USER);
         let released = lists
             .flat_map(|cell| postcard::from_bytes::<Vec<(Dependency, Seq)>>(&cell.value).unwrap())

@@ -179,7 +179,9 @@ impl Node {
             may_have_members.then(|| "any that have used its invites".to_owned())
         })?;
         let is_full = self.connections().iter().any(|it| it.status().out_of_room);
-        let obstacle = if is_full {
+        let obstacle = if !self.unknown_features().is_empty() {
+            ", and it must be upgraded for that"
+        } else if is_full {
             ", and its disk has no room for that"
         } else {
             ""

@@ -16,7 +16,7 @@ const OFFER_BYTES_MAX: usize = 64;
 static CARRYING_MATES: AtomicUsize = AtomicUsize::new(0);
 
 impl Simulation {
-    fn pooled(seed: u64, is_traced: bool) -> Self {
+    pub(super) fn pooled(seed: u64, is_traced: bool) -> Self {
         let mut simulation = Self::stepping(seed, is_traced);
         simulation.fleet.pools_links = true;
         match seed % 3 {

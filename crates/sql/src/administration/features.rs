@@ -1,0 +1,62 @@
+//! `siding.features`, and enabling one.
+
+use siding_members::{Feature, TEST_FEATURE, known_features, listed};
+use siding_tables::{Snapshot, from_members, from_store};
+use siding_values::{Body, Call, Library, Result, Value, error};
+
+use super::lasting_administrator;
+use crate::functions::void;
+use crate::runner::Runner;
+
+pub const COLUMNS: &str = "name text, is_enabled bool, waiting_for _text";
+
+pub fn declare(library: &mut Library) {
+    let enable = Body::Scalar(enable_feature);
+    (library.declare("siding.enable_feature(name text) -> void", enable))
+        .volatile()
+        .accepts_null();
+    if known_features().any(|it| it.name == TEST_FEATURE) {
+        let first_use = |call: &Call| {
+            let membership = lasting_administrator(call)?.engine().network.membership();
+            void(membership.use_feature(TEST_FEATURE).map_err(from_members))
+        };
+        (library.scalar("siding.use_test_feature() -> void", first_use)).volatile();
+    }
+}
+
+fn enable_feature(call: &Call) -> Result<Value> {
+    let runner = lasting_administrator(call)?;
+    let membership = runner.engine().network.membership();
+    let too_old = (membership.enable_feature(call.text(0))).map_err(from_members)?;
+    if let Some(nodes) = listed(too_old.iter().map(|it| &it.name)) {
+        let warning = error!(
+            WARNING,
+            "these nodes receive no rows until they are upgraded: {nodes}"
+        );
+        runner.warn(warning.with_hint("They still serve their clients and deliver their work."));
+    }
+    void(Ok(()))
+}
+
+/// Those that this release knows, and those that it has been told that it is too old for.
+pub fn rows(runner: &Runner, _: &Snapshot) -> Result<Vec<Vec<Value>>> {
+    let network = &runner.engine().network;
+    let (membership, unknown) = (network.membership(), network.unknown_features());
+    let enabled = membership.features().map_err(from_store)?;
+    let row = |feature: Feature| {
+        let is_unknown = unknown.contains(&feature);
+        let mut too_old = membership.too_old_for(&feature).map_err(from_members)?;
+        // It has not heard who else has been upgraded.
+        if is_unknown {
+            too_old.retain(|it| it.node == runner.engine().database.store().node());
+        }
+        let names = too_old.into_iter().map(|it| it.name);
+        let is_enabled = is_unknown || enabled.contains(&feature);
+        Ok(vec![
+            feature.name.into(),
+            is_enabled.into(),
+            Value::array(names),
+        ])
+    };
+    known_features().chain(unknown.clone()).map(row).collect()
+}

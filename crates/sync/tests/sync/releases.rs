@@ -1,0 +1,189 @@
+//! Nodes of two releases: the level of a connection, and what a node that is too old for a feature still does.
+
+use std::time::Duration;
+
+use siding_members::{Feature, Level, TEST_FEATURE};
+use siding_store::Location;
+use siding_sync::{Authority, Error, Stream};
+
+use crate::fleet::{Fleet, Tuning};
+use crate::link::Step;
+use crate::undertaker::tombstones;
+
+impl Fleet {
+    pub fn level(&self, node: usize) -> Level {
+        self.nodes[&node].membership.level(&self.id(node))
+    }
+
+    pub fn upgrade(&mut self, node: usize) {
+        self.levels.lock().insert(self.id(node), Level::TEST);
+        self.restart(node);
+    }
+
+    pub fn has_feature(&self, node: usize) -> bool {
+        !self.nodes[&node].membership.features().unwrap().is_empty()
+    }
+
+    pub fn enable_feature(&self, node: usize) {
+        let feature = Feature {
+            level: Level::TEST,
+            name: TEST_FEATURE.to_owned(),
+        };
+        let (store, statement) = (self.store(node), postcard::to_stdvec(&feature).unwrap());
+        let mut draft = store.draft(&store.snapshot());
+        let cells = [(Feature::STATEMENT, statement)];
+        draft
+            .insert(feature.row(), Location::GLOBAL, cells)
+            .unwrap();
+        store.commit(draft).unwrap();
+    }
+
+    /// The levels of the frames of rows that `from` sends to `to` at once.
+    fn levels_sent(&mut self, from: usize, to: usize) -> Vec<Level> {
+        let (link, now) = (self.connect(from, to), self.now);
+        let mut levels = Vec::new();
+        loop {
+            let steps = [
+                Step::SendControl,
+                Step::DeliverControl,
+                Step::TakeJob,
+                Step::RunJob,
+            ];
+            let has_moved = self.link(link).exhaust(&steps, now).unwrap();
+            let frames = self.link(link).ends[0].bulk.iter();
+            levels.extend(frames.map(|frame| Stream::Bulk.level_of(frame).unwrap()));
+            if !self.link(link).exhaust(&[Step::DeliverBulk], now).unwrap() && !has_moved {
+                self.settle();
+                self.links.remove(&link);
+                return levels;
+            }
+        }
+    }
+}
+
+/// A depot and two tablets, of which these are upgraded.
+fn crew(upgraded: &[usize]) -> Fleet {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "a"]);
+    upgraded.iter().for_each(|node| fleet.upgrade(*node));
+    fleet
+}
+
+#[test]
+fn rows_that_came_in_a_later_encoding_are_passed_on_in_the_peers_own() {
+    let mut fleet = crew(&[0, 1]);
+    fleet.insert(1, "a", 1000);
+    assert!(fleet.levels_sent(1, 0).contains(&Level::TEST));
+    let levels = fleet.levels_sent(0, 2);
+    assert!(levels.len() > 1 && levels.iter().all(|it| *it == Level::FIRST));
+    assert_eq!(fleet.nodes[&0].replica.rows_encoded(), 0, "it was a relay");
+    assert!(fleet.agree(1, 2, "a"));
+}
+
+#[test]
+fn a_frame_above_the_agreed_level_neither_leaves_nor_is_taken() {
+    let mut fleet = crew(&[0, 1]);
+    fleet.insert(1, "a", 1);
+    let (link, now) = (fleet.connect(1, 0), fleet.now);
+    for _ in 0..3 {
+        let steps = [
+            Step::SendControl,
+            Step::DeliverControl,
+            Step::TakeJob,
+            Step::RunJob,
+        ];
+        fleet.link(link).exhaust(&steps, now).unwrap();
+    }
+    let frame = fleet.link(link).ends[0].bulk.pop_back().unwrap();
+    let checked = Stream::Bulk.check(&frame, Level::FIRST);
+    assert!(matches!(checked, Err(Error::AboveLevel)));
+    let old_link = fleet.connect(1, 2);
+    let received = fleet.link(old_link).ends[1]
+        .session
+        .receive_bulk(&frame, now);
+    assert!(matches!(received, Err(Error::Malformed(_))));
+}
+
+#[test]
+fn a_node_that_is_too_old_delivers_gets_nothing_and_catches_up_once_upgraded() {
+    for (dialler, listener) in [(2, 0), (0, 2)] {
+        let mut fleet = crew(&[0, 1]);
+        let link = fleet.connect(dialler, listener);
+        fleet.settle();
+        fleet.enable_feature(0);
+        fleet.insert(0, "a", 1000);
+        fleet.insert(2, "a", 1000);
+        fleet.settle();
+        assert_eq!([fleet.rows(0), fleet.rows(2)], [2000, 1000]);
+        let old = usize::from(listener == 2);
+        assert_eq!(fleet.status(link, old).too_old_for.len(), 1);
+        assert_eq!(fleet.status(link, 1 - old).peer_too_old_for.len(), 1);
+        assert!(fleet.store(2).unsynced(&|_| true).is_none());
+
+        fleet.upgrade(2);
+        fleet.sync(dialler, listener);
+        assert!(fleet.agree(0, 2, "a*"));
+    }
+}
+
+#[test]
+fn a_node_that_is_too_old_delivers_through_a_mate_of_either_release() {
+    for upgraded in [&[0, 1][..], &[0]] {
+        let mut fleet = crew(upgraded);
+        fleet.enable_feature(0);
+        fleet.insert(0, "a", 7);
+        fleet.sync(1, 0);
+        fleet.insert(2, "a", 1000);
+        fleet.sync(2, 1);
+        fleet.sync(1, 0);
+        assert_eq!([fleet.rows(0), fleet.rows(2)], [1007, 1000]);
+    }
+}
+
+#[test]
+fn a_batch_with_an_unknown_feature_is_refused_and_the_node_still_delivers() {
+    let mut fleet = crew(&[0, 2]);
+    fleet.enable_feature(0);
+    fleet.insert(0, "a", 1000);
+    let link = fleet.connect(2, 0);
+    // The depot takes it for a later release than it is.
+    fleet.levels.lock().remove(&fleet.id(2));
+    fleet.insert(2, "a", 3);
+    fleet.settle();
+    assert!(!fleet.has_feature(2));
+    assert_eq!([fleet.rows(0), fleet.rows(2)], [1003, 3]);
+    assert_eq!(fleet.status(link, 0).too_old_for.len(), 1);
+    assert!(fleet.staging_files(2).is_empty());
+}
+
+#[test]
+fn a_node_that_is_too_old_holds_up_no_collection_and_brings_no_row_back() {
+    let mut fleet = crew(&[0, 1]);
+    let keys = fleet.insert(0, "a", 10);
+    fleet.connect(1, 0);
+    fleet.connect(2, 0);
+    fleet.settle();
+    fleet.enable_feature(0);
+    let (store, snapshot) = (fleet.store(0), fleet.store(0).snapshot());
+    let mut draft = store.draft(&snapshot);
+    for key in &keys {
+        draft
+            .delete(*key, &snapshot.document(*key).unwrap())
+            .unwrap();
+    }
+    store.commit(draft).unwrap();
+    drop(snapshot);
+    fleet.settle();
+    assert!(tombstones(&fleet) > 0);
+    for _ in 0..16 {
+        fleet.pass(Duration::from_secs(5));
+        for node in fleet.nodes.values() {
+            node.replica.collect(Duration::from_secs(1)).unwrap();
+        }
+        fleet.settle();
+    }
+    assert_eq!((tombstones(&fleet), fleet.rows(2)), (0, 10));
+
+    fleet.upgrade(2);
+    fleet.sync(2, 0);
+    assert_eq!([fleet.rows(0), fleet.rows(2)], [0, 0]);
+}
