@@ -167,7 +167,7 @@ fn a_node_that_is_too_old_holds_up_no_collection_and_brings_no_row_back() {
     let mut draft = store.draft(&snapshot);
     for key in &keys {
         draft
-            .delete(*key, &snapshot.document(*key).unwrap())
+            .delete(*key, &snapshot.document(*key).unwrap(), &[])
             .unwrap();
     }
     store.commit(draft).unwrap();
