@@ -94,6 +94,8 @@ def first_use_of_a_feature_waits_for_every_member(f):
     upgrade(office)
     waits_for(f, office, "far", "lost", "mate", "north")
     f.expect("55000" in (refusal := answer(office, FIRST_USE)) and "far, lost, mate, north" in refusal, f"waits: {refusal}")
+    printed = siding(f, "status", "--data", office.dir).stdout
+    f.expect("to be upgraded: far, lost, mate, north" in printed, f"status: {printed}")
     # Nodes of the earlier release record and carry the word of the later.
     upgrade(far)
     waits_for(f, office, "lost", "mate", "north")

@@ -101,8 +101,11 @@ impl Membership {
         Ok(kept.1.clone())
     }
 
-    /// The members in good standing that are too old for `feature`, by name.
-    pub fn too_old_for(&self, feature: &Feature) -> Result<Vec<Member>> {
+    /// The members in good standing that do not speak `wanted`, by name.
+    pub fn members_below(&self, wanted: Level) -> Result<Vec<Member>> {
+        if wanted == Level::FIRST {
+            return Ok(Vec::new());
+        }
         let mut members = self.roster().members()?;
         let directory = self.directory()?;
         members.retain(|it| {
@@ -111,7 +114,7 @@ impl Membership {
             } else {
                 it.level
             };
-            level < feature.level && directory.is_standing(it.node)
+            level < wanted && directory.is_standing(it.node)
         });
         members.sort_by(|one, other| one.name.cmp(&other.name));
         Ok(members)
@@ -122,7 +125,7 @@ impl Membership {
         let Some(feature) = self.feature_to_enable(name)? else {
             return Ok(());
         };
-        let too_old = self.too_old_for(&feature)?;
+        let too_old = self.members_below(feature.level)?;
         match listed(too_old.iter().map(|it| &it.name)) {
             None => self.enable(&feature),
             Some(nodes) => Err(Error::FeatureWaits {
@@ -138,7 +141,7 @@ impl Membership {
             return Ok(Vec::new());
         };
         self.enable(&feature)?;
-        self.too_old_for(&feature)
+        self.members_below(feature.level)
     }
 
     /// `None` if it is enabled already.
@@ -155,7 +158,7 @@ impl Membership {
         Ok(Some(feature))
     }
 
-    fn enable(&self, feature: &Feature) -> Result<()> {
+    pub(crate) fn enable(&self, feature: &Feature) -> Result<()> {
         let mut change = Change::default();
         change.state(feature.row(), Feature::STATEMENT, feature);
         self.commit(change)

@@ -24,6 +24,10 @@ struct Node {
 
 impl Node {
     fn empty() -> Self {
+        Self::with_key(None)
+    }
+
+    fn with_key(key: Option<[u8; 32]>) -> Self {
         let (folder, clock) = (
             TempDir::new().unwrap(),
             Arc::new(AtomicU64::new(20_000 * DAY)),
@@ -31,6 +35,7 @@ impl Node {
         let reading = clock.clone();
         let options = Options {
             clock: Arc::new(move || reading.load(Ordering::Relaxed)),
+            key,
             ..Options::default()
         };
         let store = Arc::new(Store::open(folder.path(), options, Arc::new(Unindexed)).unwrap());
@@ -443,4 +448,68 @@ fn the_directory_has_what_a_repair_brings_as_soon_as_that_is_announced() {
         store.publish(repair).unwrap();
         assert_eq!(answers.try_iter().last(), Some(is_standing));
     }
+}
+
+#[test]
+fn a_node_obeys_a_wipe_order_only_if_a_depot_of_its_fleet_has_signed_it_for_this_enrolment() {
+    let founder = Node::founder();
+    let (tablet, mate) = (Node::with(&founder.invite()), Node::with(&founder.invite()));
+    let row_of = |node: &Node| {
+        let credential = node.membership.credential().unwrap();
+        crate::layout::invite_row(credential.certificate().claim.invite)
+    };
+    let obeys = |target: &Node, row, bearer: &Node, signer: &Node| {
+        let credential = bearer.membership.credential().unwrap();
+        let order = crate::WipeOrder::new(target.store.node(), row, credential, signer.store.key());
+        tablet.membership.roster().must_obey(&order).unwrap()
+    };
+    let (own, stranger, impostor) = (
+        row_of(&tablet),
+        Node::founder(),
+        Node::with(&mate.forge_invite()),
+    );
+    assert!(obeys(&tablet, own, &founder, &founder));
+    assert!(!obeys(&tablet, own, &founder, &mate));
+    for signer in [&mate, &stranger, &impostor] {
+        assert!(!obeys(&tablet, own, signer, signer));
+    }
+    assert!(!obeys(&mate, row_of(&mate), &founder, &founder));
+    assert!(!obeys(&tablet, row_of(&mate), &founder, &founder));
+}
+
+#[test]
+fn a_tablet_may_state_its_own_level_and_nothing_else_about_releases() {
+    let founder = Node::founder();
+    let tablet = Node::with(&founder.invite());
+    founder.admit(&tablet).unwrap();
+    let is_taken = |key: RowKey, column, value: Vec<u8>| {
+        let (store, snapshot) = (&tablet.store, tablet.store.snapshot());
+        let mut draft = store.draft(&snapshot);
+        let seen = snapshot.document(key).unwrap();
+        draft
+            .update(key, &seen, Location::GLOBAL, [(column, value)])
+            .unwrap();
+        store.commit(draft).unwrap();
+        let item = Item {
+            key,
+            scope: ScopeId::GLOBAL,
+            place: Dot::MIN,
+            cells: store.snapshot().document(key).unwrap().into_all_cells(),
+        };
+        let review = Review::new(store.fleet(), founder.membership.roster(), &[&item]).unwrap();
+        review.check_item(&item).is_ok()
+    };
+    let (own, level) = (node_row(tablet.store.node()), crate::layout::LEVEL);
+    assert!(is_taken(own, level, vec![1]) && is_taken(own, level, vec![2]));
+    assert!(!is_taken(own, level, vec![1; 1000]));
+    assert!(!is_taken(node_row(founder.store.node()), level, vec![1]));
+    let feature = crate::Feature {
+        level: crate::Level(1),
+        name: "later".to_owned(),
+    };
+    assert!(!is_taken(
+        feature.row(),
+        crate::Feature::STATEMENT,
+        encode(&feature)
+    ));
 }

@@ -284,3 +284,16 @@ pub(crate) fn encode(content: &impl Serialize) -> Bytes {
         .expect("messages hold nothing that cannot be serialised")
         .into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_opening_starts_as_pinned_and_may_grow_at_its_end() {
+        let opening = encode_opening(&Run { number: 1, id: 2 });
+        assert_eq!(opening, b"siding\0\x08\x01\x02"[..]);
+        let longer = [&opening[..], b"from a later release"].concat();
+        assert_eq!(decode_opening(&longer), Ok(Run { number: 1, id: 2 }));
+    }
+}

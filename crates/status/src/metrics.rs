@@ -27,6 +27,11 @@ const NODE: &[Metric<Report>] = &[
         |report| flag(report.node.needs_upgrade),
     ),
     (
+        "nodes_to_upgrade",
+        "Nodes of the fleet that are on the release before this node's.",
+        |report| count(report.to_upgrade.count),
+    ),
+    (
         "warnings",
         "Things that need an operator; the status page lists them.",
         |it| count(it.warnings.len() as u64),

@@ -53,6 +53,8 @@ pub(crate) struct Report {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub lost_rows: Vec<LostUpdate>,
     pub nodes: Listing,
+    /// The nodes that are on the release before this one, if this node lists the fleet.
+    pub to_upgrade: ToUpgrade,
 }
 
 #[derive(Serialize)]
@@ -77,6 +79,13 @@ pub(crate) struct ThisNode {
     pub sessions: u64,
     pub connections: u64,
     pub refused_connections: u64,
+}
+
+#[derive(Default, Serialize)]
+pub(crate) struct ToUpgrade {
+    pub count: u64,
+    /// The first few.
+    pub names: Option<String>,
 }
 
 #[derive(Default, Serialize)]
@@ -179,8 +188,18 @@ impl Watcher {
             bytes: it.bytes,
             seconds_left: it.time_left.map(|time| time.as_secs() + 1),
         });
+        let mut to_upgrade = ToUpgrade::default();
+        if node.lists_fleet
+            && let Ok(left) = network
+                .membership()
+                .members_below(siding_members::own_levels().newest)
+        {
+            to_upgrade.count = left.len() as u64;
+            to_upgrade.names = listed(left.iter().map(|it| &it.name));
+        }
         Report {
             now: seconds(SystemTime::now()),
+            to_upgrade,
             node,
             warnings,
             on_no_peer: unsynced(Reached::Peer).unwrap_or_default(),

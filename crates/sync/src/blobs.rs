@@ -60,7 +60,7 @@ pub use custody::Undelivered;
 pub use excused::excuse_missing;
 pub use fetch::{Failure, Fetch, Patience, Stalled};
 pub use message::MAX_BLOB_FRAME_BYTES;
-pub(crate) use message::{check_frame, level_of_control, level_of_data};
+pub(crate) use message::{check_frame, is_signed_by_any, level_of_control, level_of_data};
 pub(crate) use outdated::StagedWrite;
 pub use records::{forget_backups, note_backed_up};
 pub(crate) use records::{hold, is_held, release_holds};

@@ -10,7 +10,7 @@ use crate::proto::codec::level_of;
 use crate::proto::message::ControlMessage;
 
 /// The streams of a connection that this crate writes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stream {
     /// See [`Session::next_control`](crate::Session::next_control).
     Control,

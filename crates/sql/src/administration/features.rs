@@ -45,7 +45,9 @@ pub fn rows(runner: &Runner, _: &Snapshot) -> Result<Vec<Vec<Value>>> {
     let enabled = membership.features().map_err(from_store)?;
     let row = |feature: Feature| {
         let is_unknown = unknown.contains(&feature);
-        let mut too_old = membership.too_old_for(&feature).map_err(from_members)?;
+        let mut too_old = membership
+            .members_below(feature.level)
+            .map_err(from_members)?;
         // It has not heard who else has been upgraded.
         if is_unknown {
             too_old.retain(|it| it.node == runner.engine().database.store().node());

@@ -277,6 +277,19 @@ pub(crate) fn check_frame(frame: &[u8]) -> Result<()> {
     decode::<Control>(frame).map(drop).or(as_data)
 }
 
+/// `None` for a frame of the control stream that has no signature.
+pub(crate) fn is_signed_by_any(
+    frame: &[u8],
+    fleet: FleetId,
+    nodes: &[NodeId],
+) -> Result<Option<bool>> {
+    Ok(match decode(frame)? {
+        Control::Receipt(it) => Some(it.is_authentic(fleet) && nodes.contains(&it.keeper)),
+        Control::Denial(it) => Some(nodes.iter().any(|node| it.is_by(*node, fleet))),
+        _ => None,
+    })
+}
+
 pub(crate) fn level_of_control(frame: &[u8]) -> Result<Level> {
     Ok(match decode(frame)? {
         Control::Role { .. }

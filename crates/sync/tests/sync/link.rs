@@ -1,5 +1,6 @@
 //! A connection: two sessions, and the frames that are on their way between them.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
@@ -74,6 +75,21 @@ impl Step {
         Step::DeliverControl,
         Step::DeliverBulk,
     ];
+}
+
+thread_local! {
+    /// If there is a list, each frame that leaves a node is added.
+    pub static TAP: RefCell<Option<Vec<(Stream, Bytes)>>> = const { RefCell::new(None) };
+}
+
+/// Checks a frame as `net` does.
+pub fn leave(stream: Stream, frame: &Bytes, level: Level) -> Result<()> {
+    TAP.with_borrow_mut(|tap| {
+        if let Some(frames) = tap {
+            frames.push((stream, frame.clone()));
+        }
+    });
+    stream.check(frame, level)
 }
 
 /// One end, and what it has sent that has not arrived.
@@ -157,7 +173,7 @@ impl Link {
                 let Some(frame) = sender.session.next_control(now)? else {
                     return Ok(false);
                 };
-                Stream::Control.check(&frame, self.level)?;
+                leave(Stream::Control, &frame, self.level)?;
                 sender.control.push_back(frame);
             }
             Step::TakeJob => {
@@ -177,7 +193,7 @@ impl Link {
                     return Ok(false);
                 };
                 let (frame, rest) = job.run()?;
-                Stream::Bulk.check(&frame, self.level)?;
+                leave(Stream::Bulk, &frame, self.level)?;
                 match &mut sender.pooled {
                     Some(pooled) => pooled.unsent.push_back(frame),
                     None => sender.bulk.push_back(frame),
@@ -206,7 +222,7 @@ impl Link {
                 let Some(frame) = sender.channel.next_frame()? else {
                     return Ok(false);
                 };
-                Stream::Strict.check(&frame, self.level)?;
+                leave(Stream::Strict, &frame, self.level)?;
                 sender.strict.push_back(frame);
             }
             Step::DeliverStrict => {
@@ -219,7 +235,7 @@ impl Link {
                 let Some(frame) = sender.blobs.next_control(now) else {
                     return Ok(false);
                 };
-                Stream::BlobControl.check(&frame, self.level)?;
+                leave(Stream::BlobControl, &frame, self.level)?;
                 sender.blob_control.push_back(frame);
             }
             Step::DeliverBlobControl => {
@@ -233,7 +249,7 @@ impl Link {
                 let Some(frame) = sender.session.next_blob_data(&sender.blobs, now)? else {
                     return Ok(false);
                 };
-                Stream::BlobData.check(&frame, self.level)?;
+                leave(Stream::BlobData, &frame, self.level)?;
                 sender.blob_data.push_back(frame);
             }
             Step::DeliverBlobData => {
@@ -255,7 +271,7 @@ impl Link {
                 let Some(frame) = sender.session.next_parcel(now)? else {
                     return Ok(false);
                 };
-                Stream::Parcels.check(&frame, self.level)?;
+                leave(Stream::Parcels, &frame, self.level)?;
                 sender.parcels.push_back(frame);
             }
             Step::DeliverParcel => {

@@ -5,9 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use siding_members::Level;
 use siding_store::NodeId;
-use siding_sync::Result;
 use siding_sync::pool::{Assembly, Condition, Pool, PoolChannel, Relation};
+use siding_sync::{Result, Stream};
+
+use crate::link::leave;
 
 pub struct PooledEnd {
     pub channel: PoolChannel,
@@ -65,6 +68,7 @@ impl PooledEnd {
             return Ok(true);
         }
         if let Some(frame) = self.channel.next_frame(now) {
+            leave(Stream::Pool, &frame, Level::FIRST)?;
             let mut frame = Vec::from(frame);
             (self.tamper)(&mut frame);
             self.pool_bytes += frame.len();

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use siding_members::{Feature, Level, TEST_FEATURE};
 use siding_store::Location;
 use siding_sync::{Authority, Error, Stream};
 
 use crate::fleet::{Fleet, Tuning};
-use crate::link::Step;
+use crate::link::TAP;
+use crate::relays::settle_without;
 use crate::undertaker::tombstones;
 
 impl Fleet {
@@ -38,27 +40,20 @@ impl Fleet {
         store.commit(draft).unwrap();
     }
 
-    /// The levels of the frames of rows that `from` sends to `to` at once.
-    fn levels_sent(&mut self, from: usize, to: usize) -> Vec<Level> {
-        let (link, now) = (self.connect(from, to), self.now);
-        let mut levels = Vec::new();
-        loop {
-            let steps = [
-                Step::SendControl,
-                Step::DeliverControl,
-                Step::TakeJob,
-                Step::RunJob,
-            ];
-            let has_moved = self.link(link).exhaust(&steps, now).unwrap();
-            let frames = self.link(link).ends[0].bulk.iter();
-            levels.extend(frames.map(|frame| Stream::Bulk.level_of(frame).unwrap()));
-            if !self.link(link).exhaust(&[Step::DeliverBulk], now).unwrap() && !has_moved {
-                self.settle();
-                self.links.remove(&link);
-                return levels;
-            }
-        }
+    /// Syncs the two, and returns the bulk frames that either has sent.
+    fn frames_of_sync(&mut self, dialler: usize, listener: usize) -> Vec<Bytes> {
+        TAP.set(Some(Vec::new()));
+        self.sync(dialler, listener);
+        let frames = TAP.take().unwrap().into_iter();
+        frames
+            .filter(|it| it.0 == Stream::Bulk)
+            .map(|it| it.1)
+            .collect()
     }
+}
+
+fn is_of_test_level(frame: &Bytes) -> bool {
+    Stream::Bulk.level_of(frame).unwrap() == Level::TEST
 }
 
 /// A depot and two tablets, of which these are upgraded.
@@ -69,37 +64,29 @@ fn crew(upgraded: &[usize]) -> Fleet {
 }
 
 #[test]
-fn rows_that_came_in_a_later_encoding_are_passed_on_in_the_peers_own() {
+fn a_relay_in_a_later_encoding_is_passed_on_in_the_peers_own() {
     let mut fleet = crew(&[0, 1]);
-    fleet.insert(1, "a", 1000);
-    assert!(fleet.levels_sent(1, 0).contains(&Level::TEST));
-    let levels = fleet.levels_sent(0, 2);
-    assert!(levels.len() > 1 && levels.iter().all(|it| *it == Level::FIRST));
-    assert_eq!(fleet.nodes[&0].replica.rows_encoded(), 0, "it was a relay");
-    assert!(fleet.agree(1, 2, "a"));
+    fleet.insert(0, "a", 1);
+    for tablet in [1, 2] {
+        fleet.nodes[&tablet].replica.set_alone(true);
+        fleet.insert(tablet, "a", 600);
+        fleet.connect(tablet, 0);
+    }
+    // Each link checks the level of its frames, and the depot has not merged these rows.
+    let _merging = settle_without(&mut fleet, &[0], |task| !task.is_small());
+    assert_eq!([0, 1, 2].map(|node| fleet.rows(node)), [1, 1201, 1201]);
 }
 
 #[test]
 fn a_frame_above_the_agreed_level_neither_leaves_nor_is_taken() {
     let mut fleet = crew(&[0, 1]);
     fleet.insert(1, "a", 1);
-    let (link, now) = (fleet.connect(1, 0), fleet.now);
-    for _ in 0..3 {
-        let steps = [
-            Step::SendControl,
-            Step::DeliverControl,
-            Step::TakeJob,
-            Step::RunJob,
-        ];
-        fleet.link(link).exhaust(&steps, now).unwrap();
-    }
-    let frame = fleet.link(link).ends[0].bulk.pop_back().unwrap();
+    let mut frames = fleet.frames_of_sync(1, 0).into_iter();
+    let frame = frames.find(is_of_test_level).unwrap();
     let checked = Stream::Bulk.check(&frame, Level::FIRST);
     assert!(matches!(checked, Err(Error::AboveLevel)));
-    let old_link = fleet.connect(1, 2);
-    let received = fleet.link(old_link).ends[1]
-        .session
-        .receive_bulk(&frame, now);
+    let (link, now) = (fleet.connect(1, 2), fleet.now);
+    let received = fleet.link(link).ends[1].session.receive_bulk(&frame, now);
     assert!(matches!(received, Err(Error::Malformed(_))));
 }
 
