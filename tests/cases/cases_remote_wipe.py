@@ -70,6 +70,23 @@ def tablet_that_is_too_old_is_wiped(f):
 
 
 @case("held")
+def regional_depot_that_is_too_old_passes_a_wipe_on(f):
+    office = head_office(f, *SCHEMA)
+    north = regional(f, "north", office, [1])
+    tablet = tablet_of(f, "tablet", office, [north], [1])
+    f.settle()
+    tablet.stop()
+    upgrade(office)
+    office.run([ENABLE, WIPE])
+    comes_to(f, north, SHUT_OUT, [("tablet",)])
+    office.stop()
+    north.stop()
+    north.start()
+    tablet.start(wait=False)
+    is_wiped(f, tablet)
+
+
+@case("held")
 def only_a_full_depot_wipes_a_depot(f):
     office = head_office(f, *SCHEMA)
     north, south = (regional(f, name, office, [1]) for name in ("north", "south"))

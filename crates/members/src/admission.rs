@@ -36,14 +36,14 @@ pub enum Refusal {
 }
 
 /// What a node keeps about its own membership, outside the replicated data.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Enrolment {
     pub certificate: Certificate,
     pub witness: Option<Witness>,
 }
 
 /// What a node shows to a peer.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Credential {
     enrolment: Enrolment,
     /// From the certificate's issuer back to the founder, as far as the bearer knows it.

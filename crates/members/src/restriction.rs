@@ -11,13 +11,15 @@ use siding_store::{
 
 use crate::certificate::Rescoping;
 use crate::layout::{self, invite_row};
-use crate::{Credential, Expulsion, Refusal, Result, Roster};
+use crate::{Credential, Expulsion, Refusal, Result, Roster, WipeOrder};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Restriction {
     Revocation(Revocation),
     /// It may as well have added scopes, which counts for nothing here.
     Scopes(ScopeLimit),
+    /// It is only shown to a node that is refused for a revocation.
+    Wipe(Box<WipeOrder>),
 }
 
 /// The signed parts of the cell that revokes an invite.
@@ -37,6 +39,7 @@ impl Restriction {
         match self {
             Self::Revocation(it) => it.seal.signer,
             Self::Scopes(it) => it.0.signer,
+            Self::Wipe(it) => it.signer(),
         }
     }
 
@@ -44,6 +47,7 @@ impl Restriction {
         match self {
             Self::Revocation(it) => it.cell().verified_signer(fleet, it.row()).is_some(),
             Self::Scopes(it) => it.0.is_authentic(),
+            Self::Wipe(it) => it.is_authentic(fleet),
         }
     }
 
@@ -52,6 +56,9 @@ impl Restriction {
         match (self, other) {
             (Self::Revocation(one), Self::Revocation(other)) => one.invite == other.invite,
             (Self::Scopes(one), Self::Scopes(other)) => one.0.covers(&other.0),
+            (Self::Wipe(one), Self::Wipe(other)) => {
+                (one.row(), one.signer()) == (other.row(), other.signer())
+            }
             _ => false,
         }
     }
@@ -118,13 +125,14 @@ impl ScopeLimit {
 }
 
 impl Roster {
-    /// All revocations, and the latest change of scopes of each node that has ever held one of `scopes`.
+    /// All revocations and wipe orders, and the latest change of scopes of each node that has ever held one of `scopes`.
     pub fn restrictions(&self, scopes: &ScopeSet) -> Result<Vec<Restriction>> {
         let mut found = Vec::new();
         for row in self.snapshot.rows(layout::INVITES).documents() {
             let (key, row) = row?;
             let cell = row.cell(layout::REVOKED);
             let revocation = cell.and_then(|cell| Revocation::of(key.row, cell));
+            found.extend(WipeOrder::in_row(&row).map(|it| Restriction::Wipe(it.into())));
             found.extend(revocation.map(Restriction::Revocation));
         }
         for history in self.histories() {
@@ -154,6 +162,8 @@ impl Roster {
             Restriction::Scopes(ScopeLimit(change)) => (self.history(change.node)?)
                 .latest_change(change.invite)
                 .is_some_and(|latest| latest.covers(change)),
+            Restriction::Wipe(order) => WipeOrder::in_row(&self.document(order.row())?)
+                .is_some_and(|it| it.signer() == order.signer()),
         })
     }
 

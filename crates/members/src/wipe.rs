@@ -4,9 +4,9 @@
 //! credential, since the node may have been away for longer than that depot has been there.
 
 use serde::{Deserialize, Serialize};
-use siding_store::{FleetId, NodeId, NodeKey, NodeRole, RowId, RowKey, Signature};
+use siding_store::{Document, FleetId, NodeId, NodeKey, NodeRole, RowId, RowKey, Signature};
 
-use crate::certificate::digest;
+use crate::certificate::{Claim, digest};
 use crate::layout::{self, decode, invite_row};
 use crate::{Credential, Result, Roster};
 
@@ -17,7 +17,7 @@ pub enum Remains {
     Wipe,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WipeOrder {
     node: NodeId,
     /// The enrolment that has ended. A node that has joined again has another.
@@ -49,15 +49,34 @@ impl WipeOrder {
     pub fn signer(&self) -> NodeId {
         self.signer.certificate().claim.node
     }
+
+    pub(crate) fn is_authentic(&self, fleet: FleetId) -> bool {
+        let message = message(fleet, self.node, self.invite);
+        self.signature.is_by(self.signer(), &message)
+    }
+
+    pub(crate) fn row(&self) -> RowKey {
+        RowKey::new(layout::INVITES, self.invite)
+    }
+
+    pub(crate) fn in_row(row: &Document) -> Option<Self> {
+        row.value(layout::WIPE).and_then(decode)
+    }
+
+    pub fn is_for(&self, bearer: &Credential) -> bool {
+        self.names(&bearer.certificate().claim)
+    }
+
+    fn names(&self, claim: &Claim) -> bool {
+        (self.node, self.row()) == (claim.node, invite_row(claim.invite))
+    }
 }
 
 impl Roster {
     /// The order for the bearer of `credential`, if there is one.
     pub fn wipe_order(&self, credential: &Credential) -> Result<Option<WipeOrder>> {
-        let claim = &credential.certificate().claim;
-        let row = self.document(invite_row(claim.invite))?;
-        let order = row.value(layout::WIPE).and_then(decode::<WipeOrder>);
-        Ok(order.filter(|it| it.node == claim.node))
+        let row = self.document(invite_row(credential.certificate().claim.invite))?;
+        Ok(WipeOrder::in_row(&row).filter(|it| it.is_for(credential)))
     }
 
     /// Whether `order` is for the enrolment that this node has now, and is by a depot that may give it as far as this node knows.
@@ -66,10 +85,8 @@ impl Roster {
             return Ok(false);
         };
         let fleet = enrolment.certificate.offer().fleet;
-        let invite = invite_row(enrolment.certificate.claim.invite).row;
-        let is_for_this_node = (order.node, order.invite) == (own.node, invite);
-        if !is_for_this_node
-            || !(order.signature).is_by(order.signer(), &message(fleet, own.node, invite))
+        if !order.names(&enrolment.certificate.claim)
+            || !order.is_authentic(fleet)
             || (self.refusal(fleet, order.signer(), &order.signer, None)?).is_some()
         {
             return Ok(false);

@@ -221,7 +221,7 @@ impl Authority {
         let (news, hearsay) = (self.depot_news(), self.hearsay());
         let heard = hearsay.iter().filter_map(|it| match &it.restriction {
             Restriction::Revocation(revocation) => Some(revocation),
-            Restriction::Scopes(_) => None,
+            Restriction::Scopes(_) | Restriction::Wipe(_) => None,
         });
         let mut all = news.revocations.iter().chain(heard);
         (self.credentials.lock().get(&peer))

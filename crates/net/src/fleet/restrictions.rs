@@ -53,7 +53,7 @@ fn save(store: &Store, kept: &[Hearsay]) -> siding_store::Result<()> {
     kept.sort_by_key(|it| {
         (
             !is_own(it),
-            matches!(it.restriction, Restriction::Scopes(_)),
+            !matches!(it.restriction, Restriction::Revocation(_)),
         )
     });
     let mut content = Vec::new();
@@ -157,10 +157,14 @@ impl Node {
         for hearsay in kept.iter() {
             if self.is_spent(hearsay, connections)? {
                 spent.push(&hearsay.restriction);
-            } else if let Restriction::Revocation(revocation) = &hearsay.restriction {
+                continue;
+            }
+            if !matches!(hearsay.restriction, Restriction::Scopes(_)) {
                 for connection in connections {
                     connection.restrictions.tell(hearsay.restriction.clone());
                 }
+            }
+            if let Restriction::Revocation(revocation) = &hearsay.restriction {
                 let is_overdue = !awaits_batch && hearsay.awaited_since.elapsed() > ADOPTION_DELAY;
                 if is_overdue || revocation.was_never_stored() {
                     self.write_down(|| self.membership.adopt_revocation(revocation))?;

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering;
 
-use siding_members::{Credential, Refusal, WipeOrder};
+use siding_members::{Credential, Refusal, Restriction, WipeOrder};
 use siding_store::NodeId;
 
 use crate::Result;
@@ -24,10 +24,17 @@ impl Node {
             return rejection;
         };
         // A store that cannot be read leaves it to the next call.
-        let order = self.membership.roster().wipe_order(credential);
+        let stored = self.membership.roster().wipe_order(credential);
+        let mut orders = Vec::from_iter(stored.unwrap_or_default());
+        for hearsay in self.authority.hearsay().iter() {
+            if let Restriction::Wipe(order) = &hearsay.restriction
+                && order.is_for(credential)
+            {
+                orders.push(WipeOrder::clone(order));
+            }
+        }
         // A depot that has been revoked since may have been in a thief's hands.
-        let order = order.ok().flatten().filter(|it| self.counts(it));
-        match order {
+        match orders.into_iter().find(|it| self.counts(it)) {
             Some(order) => Rejection::Wipe(Box::new(order), expulsion.clone()),
             None => rejection,
         }
