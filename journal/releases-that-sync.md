@@ -69,4 +69,6 @@ So the order is a statement of its own, in the invite's row, committed together 
 
 ## Runs
 
-RUNS
+The study had not tried whether a node that is too old can deliver. It did at the first run, directly, through a mate and through a regional depot, with attachments.
+One gap was found by thinking and not by a test: a regional depot that was too old heard of revocations but not of wipe orders, so a lost tablet that called only that depot was never wiped.
+Orders now travel as notices too.
