@@ -221,7 +221,7 @@ impl Authority {
         let (news, hearsay) = (self.depot_news(), self.hearsay());
         let heard = hearsay.iter().filter_map(|it| match &it.restriction {
             Restriction::Revocation(revocation) => Some(revocation),
-            Restriction::Scopes(_) => None,
+            Restriction::Scopes(_) | Restriction::Wipe(_) => None,
         });
         let mut all = news.revocations.iter().chain(heard);
         (self.credentials.lock().get(&peer))
@@ -522,6 +522,17 @@ impl siding_sync::Authority for Authority {
         let depot_news = Arc::new(depot_news.unwrap_or_default());
         let earlier = std::mem::replace(&mut *self.depot_news.lock(), depot_news.clone());
         is_news || have_grants_changed || earlier != depot_news
+    }
+
+    fn features(&self) -> siding_store::Result<Arc<[siding_members::Feature]>> {
+        self.membership.features()
+    }
+
+    fn level(&self, node: &NodeId) -> siding_members::Level {
+        if *node == self.store.node() {
+            return siding_members::own_levels().newest;
+        }
+        self.member(*node).map(|it| it.level).unwrap_or_default()
     }
 
     fn review(&self, arriving: &[&Item]) -> Arc<dyn siding_sync::Review> {
