@@ -7,6 +7,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use siding_crdt::Level;
 use siding_store::{
     BlobId, BlobSlice, ColumnId, Dependency, FleetId, NodeId, Signature, Store, Version,
 };
@@ -274,6 +275,46 @@ impl Read {
 pub(crate) fn check_frame(frame: &[u8]) -> Result<()> {
     let as_data = decode::<Data>(frame).map(drop);
     decode::<Control>(frame).map(drop).or(as_data)
+}
+
+/// `None` for a frame of the control stream that has no signature.
+pub(crate) fn is_signed_by_any(
+    frame: &[u8],
+    fleet: FleetId,
+    nodes: &[NodeId],
+) -> Result<Option<bool>> {
+    Ok(match decode(frame)? {
+        Control::Receipt(it) => Some(it.is_authentic(fleet) && nodes.contains(&it.keeper)),
+        Control::Denial(it) => Some(nodes.iter().any(|node| it.is_by(*node, fleet))),
+        _ => None,
+    })
+}
+
+pub(crate) fn level_of_control(frame: &[u8]) -> Result<Level> {
+    Ok(match decode(frame)? {
+        Control::Role { .. }
+        | Control::Ask { .. }
+        | Control::Has { .. }
+        | Control::Lacks { .. }
+        | Control::Read { .. }
+        | Control::Offer { .. }
+        | Control::Receipt { .. }
+        | Control::Denial { .. }
+        | Control::ReadSimilar { .. } => Level::FIRST,
+    })
+}
+
+pub(crate) fn level_of_data(frame: &[u8]) -> Result<Level> {
+    Ok(match decode(frame)? {
+        Data::Reply {
+            reply: Reply::Slice { .. } | Reply::Lacks | Reply::Fetching,
+            ..
+        }
+        | Data::News {
+            news: News::Progress(_) | News::Arrived | News::Failed | News::Lost,
+            ..
+        } => Level::FIRST,
+    })
 }
 
 pub(super) fn encode(message: &impl Serialize) -> Bytes {
