@@ -175,7 +175,8 @@ impl Notice {
             | Self::Padding { .. }
             | Self::Restriction { .. }
             | Self::Absorbed { .. }
-            | Self::Outdated { .. } => Level::FIRST,
+            | Self::Outdated { .. }
+            | Self::Safety { .. } => Level::FIRST,
         }
     }
 }
