@@ -29,12 +29,14 @@ pub(crate) use self::post::{Mailbox, hear};
 pub(crate) use self::vouchers::Vouchers;
 use crate::Result;
 use crate::node::Node;
+use crate::peer::connection::Connection;
 use crate::vouching::{Kept, Page, Risk};
 
 /// How many pages are asked about together.
 const PAGES_AT_ONCE: usize = 32;
 /// A question and its voucher may each cross several links.
 const ROUND_TRIPS: u32 = 4;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How often a wait looks whether it is cancelled, and whether receipts have come.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -88,7 +90,18 @@ impl<'a> Safety<'a> {
 
     /// For these lanes up to these positions, with their ordinary large values.
     pub fn risk_to_heads(&self, heads: &[Dependency]) -> Result<Option<Risk>> {
-        self.risk_to(&Claim::of_heads(heads.iter().copied()))
+        let (claim, deadline) = (Claim::of_heads(heads.iter().copied()), self.deadline());
+        loop {
+            let risk = self.risk_to(&claim)?;
+            // A question overtakes the rows that it is about, if those have only just come.
+            let is_heard =
+                |it: &Arc<Connection>| !it.line.is_silent() && self.node.is_depot(it.peer);
+            let may_be_crossing = self.node.connections().iter().any(is_heard);
+            if risk.is_none() || !may_be_crossing || self.is_over(deadline) {
+                return Ok(risk);
+            }
+            std::thread::sleep(RETRY_PAUSE);
+        }
     }
 
     /// For all that this node has now, whoever wrote it, but for its local tables. What was safe stays so when the link goes.

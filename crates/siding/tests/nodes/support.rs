@@ -81,10 +81,13 @@ pub fn siding(command: &str, folder: &Path) -> Command {
     siding
 }
 
-/// The operator's part in a table's first move to scopes. Tells whether closed rows on `depot` were waiting for a backup.
+/// The operator's part in a table's first move to scopes. Tells whether closed rows on `depot` had every answer, and so may have moved now.
+///
+/// It does not ask whether a second depot has them, since the depot may be yet to hear that.
 pub fn back_up_if_awaited(depot: &Node) -> bool {
-    let waiting = depot.rows("SELECT 1 FROM siding.rules WHERE rule = 'awaits_backup'");
-    if waiting.is_empty() {
+    let waiting = "SELECT object FROM siding.rules WHERE rule = 'closed_rows'
+        EXCEPT SELECT object FROM siding.rules WHERE rule = 'awaits'";
+    if depot.rows(waiting).is_empty() {
         return false;
     }
     succeeds(siding("backup", depot.data()).arg(depot.data().with_extension("latest")));

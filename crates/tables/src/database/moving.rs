@@ -57,7 +57,7 @@ impl Database {
 
     /// Takes in that a backup has been kept, and moves the closed rows that have waited for it, unless they are many.
     pub fn follow_backup(&self) {
-        self.checker.tend_closed_rows(Occasion::AfterMerge);
+        self.checker.tend_closed_rows(Occasion::AfterBackup);
     }
 
     /// Before a login: puts back the rows that a release has taken away, if a crash or catching up has kept that from being done.

@@ -27,9 +27,13 @@ use crate::schema::catalog::Table;
 const ROWS_AFTER_MERGE_MAX: usize = 10_000;
 
 /// How long the move waits for a table's lock, and so how long it may keep the writers behind it waiting in vain.
-/// It waits as long for a second depot to say what it has.
 const LOCK_PATIENCE_AFTER_MERGE: Duration = Duration::from_millis(200);
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How long it waits for a second depot to say that it has the rows.
+const VOUCHER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long the end of a backup waits for an attempt that is under way.
+const TURN_PATIENCE_AFTER_BACKUP: Duration = Duration::from_secs(10);
 
 /// Rows can stay closed for weeks. After an attempt that was not brief and has left some, the next waits in proportion.
 const BRIEF_ATTEMPT: Duration = Duration::from_millis(100);
@@ -39,6 +43,8 @@ const REST_PER_ATTEMPT: u32 = 4;
 pub(crate) enum Occasion {
     /// A merge is waiting to be acknowledged, so `siding.wait_for_sync` covers what is done now.
     AfterMerge,
+    /// The same for `siding backup`, which is rare enough to end a rest.
+    AfterBackup,
     AtLeisure,
 }
 
@@ -79,15 +85,19 @@ impl Mover {
         {
             return Ok(Progress::Waiting);
         }
-        if occasion == Occasion::AfterMerge && self.is_large.load(Ordering::Relaxed) {
+        if occasion != Occasion::AtLeisure && self.is_large.load(Ordering::Relaxed) {
             return Ok(Progress::PutOff);
         } else if occasion == Occasion::AfterMerge && self.is_still_waiting(&stored)? {
             return Ok(Progress::Waiting);
         }
         let began = Instant::now();
-        let turn = self.resting_until.try_lock_for(BRIEF_ATTEMPT);
-        let Some(mut resting_until) = turn.filter(|until| until.is_none_or(|it| it <= began))
-        else {
+        let turn = if occasion == Occasion::AfterBackup {
+            self.resting_until.try_lock_for(TURN_PATIENCE_AFTER_BACKUP)
+        } else {
+            let turn = self.resting_until.try_lock_for(BRIEF_ATTEMPT);
+            turn.filter(|until| until.is_none_or(|it| it <= began))
+        };
+        let Some(mut resting_until) = turn else {
             return Ok(Progress::PutOff);
         };
         let outcome = match self.attempt(database, occasion) {
@@ -127,9 +137,11 @@ impl Mover {
         let is_large = rows.nth(ROWS_AFTER_MERGE_MAX).is_some();
         self.is_large.store(is_large, Ordering::Relaxed);
         let patience = match occasion {
-            Occasion::AfterMerge if is_large => return Ok(Progress::PutOff),
+            Occasion::AfterMerge | Occasion::AfterBackup if is_large => {
+                return Ok(Progress::PutOff);
+            }
             Occasion::AfterMerge => LOCK_PATIENCE_AFTER_MERGE,
-            Occasion::AtLeisure => LOCK_PATIENCE,
+            Occasion::AfterBackup | Occasion::AtLeisure => LOCK_PATIENCE,
         };
         // Rows that cannot move must not cost the writers a lock at every attempt.
         let snapshot = &Snapshot::committed(stored.clone(), interrupt, None);
@@ -148,7 +160,9 @@ impl Mover {
         let answered = self.answered_tables(database, &database.store().snapshot())?;
         let mut tables = Vec::from_iter(answered.into_iter().filter(descends));
         let answered_count = tables.len();
-        let safe = self.safeguard.keep_safe(database, &mut tables, patience)?;
+        let safe = self
+            .safeguard
+            .keep_safe(database, &mut tables, VOUCHER_PATIENCE)?;
         let progress = if tables.len() == answered_count {
             Progress::Done
         } else if has_second_depot(database)? {
