@@ -10,3 +10,5 @@
 - **After a set,** the history cannot always tell that from an addition. The tally names the latest set that its run knew, so the undo starts from what was added before that, and adds up only the later entries.
 - **What is left:** A tablet still lists the whole tally, since the records of undo are in the depots' scope. That has an expected failure. By reading, a depot lists it all too if the run added both before and after another node's set, and again between the delete and the undo.
   Nor is an addition taken off once the history has dropped it.
+
+**In 0.6.0** the rest is fixed. The history records the tallies with the delete, and the undo's record of them is in the row's own scope ([exact-undo.md](../exact-undo.md)).

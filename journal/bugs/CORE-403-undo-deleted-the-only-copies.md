@@ -7,3 +7,5 @@
 - **Test:** `--case CORE-403`.
 - **Cost:** An undo is refused even if the dropped table was only a log. After such a mass undo, a row can be both back and in its archive.
 - **What is left:** By reading, if a mass delete refilled the same table, its undo still deletes the copy of a row that the depot never had. The warning names that row, and the copy is in the history.
+
+**In 0.6.0** no undo is partial. That ends what was left, which was reproduced as LOSSES-3 ([exact-undo.md](../exact-undo.md)).

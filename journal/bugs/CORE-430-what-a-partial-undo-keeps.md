@@ -12,3 +12,5 @@
 **Tests.** `--case undo_kept_inserts`.
 
 **Cost.** More mass undos leave a row both back and in its archive, with a warning, and no later call removes that copy.
+
+**In 0.6.0** an undo is exact or fails, and `siding.undelete` only inserts. That ends CORE-432 and all of these guesses ([exact-undo.md](../exact-undo.md)).

@@ -7,3 +7,5 @@
 - **Not chosen:** Doing so for every undo. For one row, an error serves better than a duplicate, and the manual promises it.
 - **Test:** `one_listed_duplicate_stops_the_undo_of_a_mass_delete`, `undo_brings_back_a_row_whose_keyless_parent_is_gone`.
 - **Cost:** None.
+
+**In 0.6.0** it is `siding.undelete` that brings such rows back. An undo fails.

@@ -14,3 +14,5 @@
 
 **The rest of TOOLS-206.** The second call put back only deleted rows. It now takes back every value that is still the transaction's own, so updates too, but no inserts ([CORE-430](CORE-430-what-a-partial-undo-keeps.md)).
 It leaves what another undo has written, or it would repeat an undo that has been undone. The test is `second_depot_takes_back_a_mass_deletes_update_that_the_first_lacked`. A repeated call now locks the updated rows, and warns again.
+
+**In 0.6.0** it is `siding.undelete` that takes back what a depot knows, and sends the operator to another.

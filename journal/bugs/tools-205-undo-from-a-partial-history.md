@@ -15,3 +15,5 @@ Undo then refuses. No depot may have more of a mass delete, so that is undone wi
 **Cost.** A byte in each step. A promoted depot refuses even the earlier transactions that lay wholly in its old scopes, and a restored one all that it caught up with beside a collection.
 
 **Limits.** Steps of 0.4.0 count as whole. The second undo of a mass delete puts back only deleted rows, and not the updates that the first depot lacked.
+
+**In 0.6.0** a depot that knows a mass delete only in part refuses to undo it, so it leaves no inserted row. `siding.undelete` brings back what each depot knows ([exact-undo.md](../exact-undo.md)).

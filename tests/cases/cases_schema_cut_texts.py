@@ -36,7 +36,7 @@ def undo_after(f, mistake, migration):
     depot.run([mistake])
     transaction = last_id(depot)
     depot.run([migration])
-    f.note(answer(depot, f"SELECT siding.undo('{transaction}')"))
+    f.note(*[answer(depot, f"SELECT siding.{call}('{transaction}')") for call in ("undo", "undelete")])
     expect_days(f, depot)
 
 
@@ -82,7 +82,7 @@ def late_text_is_cut_on_its_way_to_a_date(f):
 def undo_of_a_later_delete_does_not_pass_a_listed_text_off_as_its_beginning(f):
     depot, _ = migrate_while_offline(f, [NOTES[0].replace(" NOT NULL", "")], NOTES[1], [CUT])
     depot.run(["DELETE FROM notes"])
-    depot.run([f"SELECT siding.undo('{last_id(depot)}')"])
+    depot.run([f"SELECT siding.undelete('{last_id(depot)}')"])
     days = depot.rows("SELECT day FROM notes ORDER BY id")
     f.expect(days == [(None,), ("2020-01-02",)], f"never-cut-unseen: {days}")
 

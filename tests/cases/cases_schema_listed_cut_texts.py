@@ -38,7 +38,8 @@ def undo_a_delete(f, using):
     depot = cut_a_late_text(f, "1", "body", using)
     f.require("km 12" in str(listed(depot)), "set-up: the text is not listed")
     depot.run(["DELETE FROM notes"])
-    f.note(answer(depot, f"SELECT siding.undo('{last_id(depot)}')"))
+    mistake = last_id(depot)
+    f.note(*[answer(depot, f"SELECT siding.{call}('{mistake}')") for call in ("undo", "undelete")])
     body = depot.one("SELECT min(body) FROM notes")
     f.expect(body != "crack" or listed(depot), "never-cut-unseen: the text is back as its beginning, and is not listed")
 

@@ -24,12 +24,12 @@ def run(node, sql):
     return last_id(node)
 
 
-def undo(node, transaction):
+def undo(node, transaction, call="undo"):
     """The number of rows, and the warnings."""
     warnings = []
     with connect(node.port) as conn:
         conn.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
-        return conn.execute("SELECT siding.undo(%s)", [transaction]).fetchone()[0], warnings
+        return conn.execute(f"SELECT siding.{call}(%s)", [transaction]).fetchone()[0], warnings
 
 
 def undoes(f, node, transaction, rows, notes):
@@ -58,14 +58,14 @@ def mass_delete_is_noticed_and_undone_after_collection(f):
 
     def metrics():
         return re.findall(r"siding_mass_delete_rows\{(.*)\} (\d+)", urllib.request.urlopen(f"http://127.0.0.1:{http}/metrics").read().decode())
-    f.require(until(lambda: "siding.undo('" in log(depot), 30), "log: it has no warning")
-    transaction = re.search(r"siding.undo\('(.*?)'\)", log(depot))[1]
+    f.require(until(lambda: "siding.undelete('" in log(depot), 30), "log: it has no warning")
+    transaction = re.search(r"siding.undelete\('(.*?)'\)", log(depot))[1]
     labels = f'peer="careless",table="visits",transaction_id="{transaction}"'
     f.expect(until(lambda: (labels, "50000") in metrics(), 60), f"metrics: {metrics()}")
-    f.expect("siding.undo" not in log(mate), "log: a tablet warns")
+    f.expect("siding.undelete" not in log(mate), "log: a tablet warns")
 
-    f.expect((got := undo(second, transaction)) == (50500, []), f"count: {got}")
-    f.expect((got := [undo(node, transaction) for node in (depot, second)]) == [(0, [])] * 2, f"once: {got}")
+    f.expect((got := undo(second, transaction, "undelete")) == (50500, []), f"count: {got}")
+    f.expect((got := [undo(node, transaction, call) for node in (depot, second) for call in ("undelete", "undo")]) == [(0, [])] * 4, f"once: {got}")
     f.sync()
     for node in f.nodes:
         f.expect([answer(node, sql) for sql in digests] == before, f"rows: {node.name} has others than before")
@@ -156,7 +156,7 @@ def late_work_meets_rows_that_an_undo_has_put_back(f):
     careless.run(["UPDATE sites SET note = 'unsent' WHERE id = 1", "INSERT INTO sites (id, region) VALUES (3, 1)", "DELETE FROM sites"])
     careless.heal()
     f.sync(careless)
-    rows, warnings = undo(depot, last_id(depot))
+    rows, warnings = undo(depot, last_id(depot), "undelete")
     f.expect(rows == 2 and len(warnings) == 1 and warnings[0].startswith("2 of the transaction's rows had values that never"), f"warns: {rows}, {warnings}")
     late.heal()
     f.sync()

@@ -1,4 +1,4 @@
-"""A mass delete can always be undone, even if the depot that made it has less history of it than another."""
+"""A mass delete can always be undeleted, even if the depot that made it has less history of it than another."""
 from cases_undo_partial_histories import promote
 from rig import answer, case
 from steps_photos import go_offline
@@ -15,7 +15,7 @@ def undo_another_depots_purge(f, flags):
     author.rows("DELETE FROM defects")
     author.heal()
     f.sync()
-    undo, said = f"SELECT siding.undo('{last_id(depot)}')", []
+    undo, said = f"SELECT siding.undelete('{last_id(depot)}')", []
     for node in depot, author:
         said.append(answer(node, undo))
         f.sync()
@@ -45,16 +45,18 @@ def undo_a_tablets_reload(f, is_promoted):
     for node in depot, tablet, depot:
         said.append(answer(node, undo))
         f.sync()
-    left = depot.one("SELECT count(*) FROM defects WHERE id >= 2000")
-    f.expect(not left, f"always-undone: {left} inserted rows are left, after {said}")
+    counts = "SELECT count(*) FILTER (WHERE id < 1000), count(*) FILTER (WHERE id >= 2000) FROM defects"
+    f.expect(depot.rows(counts) == [(0, 200)], f"exact-or-nothing: the old and the new rows are {depot.rows(counts)}, after {said}")
+    depot.rows(undo.replace("undo", "undelete"))
+    f.expect(depot.rows(counts) == [(200, 200)], f"always-undeleted: the old and the new rows are {depot.rows(counts)}")
 
 
 @case("wrong", "DRIVER-239")
-def reload_by_a_tablet_that_was_promoted_since_is_undone_whole(f):
-    """The depot sends the operator to the author, whose history has no inserts, and then takes the transaction for undone."""
+def reload_by_a_tablet_that_was_promoted_since_is_undone_whole_or_not_at_all(f):
+    """The depot lacks a deleted row, and the author's history has no inserts."""
     undo_a_tablets_reload(f, is_promoted=True)
 
 
 @case("held", "DRIVER-239")
-def reload_by_a_tablet_is_undone_whole(f):
+def reload_by_a_tablet_is_undone_whole_or_not_at_all(f):
     undo_a_tablets_reload(f, is_promoted=False)

@@ -53,11 +53,11 @@ def rows_of_a_mass_delete_come_back_listed_whatever_they_break(f):
                       "SELECT siding.set_scope_parent('notes', 'defect')", "INSERT INTO notes VALUES (1, 1, 1), (2, 3, 1), (3, 1, 99), (4, 1, NULL), (5, 1, 1)",
                       "DELETE FROM notes")
     depot.run(["INSERT INTO notes VALUES (1, 1, 2)", "DELETE FROM defects WHERE id = 3", "ALTER TABLE notes ADD CHECK (mm < 50), ALTER mm SET NOT NULL"])
-    succeeds(f, depot, f"{UNDO} AND table_name = 'notes'")
+    succeeds(f, depot, f"{UNDO.replace('undo', 'undelete')} AND table_name = 'notes'")
     f.sync()
     for node in f.nodes:
-        comes_to(f, "back", node, "SELECT count(*) FROM notes", [("6",)], 10)
-        comes_to(f, "listed", node, "SELECT string_agg(kind, ' ' ORDER BY kind) FROM siding.conflicts", [("check foreign_key not_null unique unique",)], 10)
+        comes_to(f, "back", node, "SELECT id, mm FROM notes ORDER BY id", [("1", "2"), ("2", "1"), ("3", "99"), ("4", None), ("5", "1")], 10)
+        comes_to(f, "listed", node, "SELECT string_agg(kind, ' ' ORDER BY kind) FROM siding.conflicts", [("check foreign_key not_null",)], 10)
 
 
 @case("wrong", "MERGE-27")

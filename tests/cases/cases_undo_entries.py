@@ -14,7 +14,6 @@ def work_apart(f, schema, on_tablet, on_depot):
     return depot
 
 
-@expected_failure
 @case("loss", "UNDO-500")
 def lost_update_is_listed_again_when_the_delete_of_its_row_is_undone(f):
     depot = work_apart(f, STOCK, "UPDATE stock SET note = 'cracked' WHERE id = 1", ["UPDATE stock SET note = 'sound' WHERE id = 1"])

@@ -118,7 +118,7 @@ def undo_a_mass_delete(f, tablets_key):
     comes_back(f, tablet)
     tablet.rows("DELETE FROM defects")
     f.sync()
-    state = depot.state("SELECT siding.undo(transaction_id) FROM siding.mass_deletes")
+    state = depot.state("SELECT siding.undelete(transaction_id) FROM siding.mass_deletes")
     f.expect(depot.one("SELECT count(*) FROM defects") == 302, f"D68: no key was used again, and the undo fails with {state}")
 
 

@@ -58,7 +58,7 @@ REUSE = ["UPDATE sites SET id = 7 WHERE id = 1", "INSERT INTO sites VALUES (1)"]
 
 @case("wrong", "CORE-105")
 def mass_undo_lists_a_child_whose_parents_key_was_taken(f):
-    depot = family(f, "DEFERRABLE INITIALLY DEFERRED", "DELETE FROM visits", *REUSE, UNDO_DELETE)
+    depot = family(f, "DEFERRABLE INITIALLY DEFERRED", "DELETE FROM visits", *REUSE, UNDO_DELETE.replace("undo", "undelete"))
     f.expect(listed(depot) == [("foreign_key", "visits", '{"n": 1, "site": 1}')], f"listed: {listed(depot)}")
 
 

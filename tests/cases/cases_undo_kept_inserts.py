@@ -1,8 +1,8 @@
-"""What an undo that cannot be exact does with the rows that the transaction inserted."""
-from rig import answer, case, expected_failure
+"""The rows that a transaction inserted stay if its undo cannot be exact."""
+from rig import answer, case
 from steps_merges import pause, resume
 from steps_photos import back_up, restore
-from steps_policies import last_id, undo
+from steps_policies import last_id, undelete, undo
 
 JOBS = ["CREATE TABLE jobs (id int PRIMARY KEY, note text)", "CREATE TABLE done (LIKE jobs)", "INSERT INTO jobs VALUES (1, 'a'), (2, 'b')"]
 THIRD, ARCHIVE = "INSERT INTO jobs VALUES (3, 'c')", "INSERT INTO done TABLE jobs; DELETE FROM jobs"
@@ -24,7 +24,7 @@ def undo_on_a_second_depot(f, is_first_taken_back):
     transaction = last_id(depot)
     restore(f, second)
     f.sync()
-    f.require(undo(second, transaction), "set-up: the restored depot's undo was exact")
+    f.require(undelete(second, transaction)[1], "set-up: the restored depot knew every row")
     if is_first_taken_back:
         undo(second, last_id(second))
     f.sync()
@@ -51,7 +51,10 @@ def undo_offline_work(f, schema, earlier, mistake, is_earlier_sent):
     tablet.run([mistake] if is_earlier_sent else [earlier, mistake])
     resume(tablet)
     f.sync()
-    undo(depot, last_id(depot))
+    transaction = last_id(depot)
+    state = depot.state(f"SELECT siding.undo('{transaction}')")
+    f.expect(state == (None if is_earlier_sent else "55000"), f"exact-or-fails: {state}")
+    undelete(depot, transaction)
     return depot
 
 
@@ -78,7 +81,6 @@ def undo_the_archiving_of_an_edit(f, is_earlier_sent):
     f.expect("report" in notes(depot), f"kept: the two tables have only {notes(depot)}")
 
 
-@expected_failure
 @case("loss", "CORE-432")
 def mass_undo_keeps_the_copy_of_an_edit_that_never_reached_the_depot(f):
     undo_the_archiving_of_an_edit(f, False)

@@ -1,7 +1,7 @@
 """What the lists say of a crew's work after the undo of a delete that had not seen it."""
-from rig import by_hand, case, expected_failure, until
+from rig import by_hand, case, until
 from steps_merges import pause, resume
-from steps_policies import STOCK, SUM, entries, last_id, undo
+from steps_policies import STOCK, SUM, SUM_OR_SET, entries, last_id, undelete, undo
 
 
 def two_offline_tablets(f, *statements):
@@ -40,7 +40,7 @@ def expect_note(f, depot):
 def undo_after_a_change_of_type(f, length):
     depot = listed_note(f)
     depot.rows(f"ALTER TABLE stock ALTER note TYPE varchar({length})")
-    undo_last(depot, "delete")
+    undelete(depot, last_id(depot, "operation = 'delete'"))
     expect_note(f, depot)
 
 
@@ -98,7 +98,6 @@ def additions_to_an_updated_value_on_both_sides_of_an_undone_delete_count_once(f
     undo_between_additions(f, True, earlier=["UPDATE stock SET qty = 60"])
 
 
-@expected_failure
 @case("wrong", "CORE-233")
 def tablet_lists_only_the_additions_that_an_undo_has_not_brought_back(f):
     undo_between_additions(f, True, is_read_on_tablet=True)
@@ -158,3 +157,32 @@ def listed_delete_outlasts_a_second_delete_of_its_row_that_is_undone(f):
 @case("held", "CORE-235")
 def listed_delete_outlasts_a_delete_of_another_row_that_is_undone(f):
     make_a_second_mistake(f, "DELETE FROM stock WHERE id = 2")
+
+
+def add_on_both_sides_of_a_set_and_a_delete(f, has_deleter_heard):
+    depot, tablet, faulty = two_offline_tablets(f, SUM_OR_SET)
+    take = "UPDATE stock SET qty = qty - {} WHERE id = 1".format
+    tablet.rows(take(1))
+    deliver(f, tablet)
+    depot.rows("UPDATE stock SET qty = 50 WHERE id = 1")
+    deliver(f, tablet, faulty)
+    tablet.rows(take(5))
+    deliver(f, tablet, *[faulty] * has_deleter_heard)
+    faulty.rows("DELETE FROM stock WHERE id = 1")
+    tablet.rows(take(7))
+    deliver(f, faulty, tablet)
+    undo_last(depot, "delete")
+    deliver(f, tablet)
+    for node in depot, tablet:
+        found = node.one("SELECT qty FROM stock WHERE id = 1"), node.one("SELECT sum((row_data->>'qty')::int) FROM siding.conflicts")
+        f.expect(found == (45, -7), f"counts-once: the row and the list of {node.name} have {found}")
+
+
+@case("wrong", "CORE-233")
+def additions_on_both_sides_of_a_set_and_an_undone_delete_count_once(f):
+    add_on_both_sides_of_a_set_and_a_delete(f, False)
+
+
+@case("wrong", "CORE-233")
+def additions_that_an_undone_delete_had_seen_count_once(f):
+    add_on_both_sides_of_a_set_and_a_delete(f, True)

@@ -1,7 +1,5 @@
-"""Undo on a full depot whose history has only a part of the transaction. It must be exact, refuse, or say where the rest is."""
-import psycopg
-
-from rig import answer, case, connect, until
+"""Undo on a full depot whose history has only a part of the transaction. It must be exact, or refuse."""
+from rig import answer, case, until
 from steps_photos import PROMPT
 from steps_store import flip, tables
 from steps_strict import restart
@@ -11,7 +9,7 @@ ROWS = "SELECT * FROM defects ORDER BY id"
 
 
 def make_mistake(f, depot, author, sql):
-    """Returns what takes it back on some node, and on the depot if that one refuses or says so."""
+    """Returns what takes it back on some node, and on the depot if that one refuses."""
     f.settle()
     before = answer(depot, ROWS)
     author.rows(sql)
@@ -20,14 +18,7 @@ def make_mistake(f, depot, author, sql):
 
     def undo_on(node):
         f.agree([depot, node], [ROWS])
-        warnings = []
-        with connect(node.port) as session:
-            session.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
-            try:
-                said = session.execute(undo).fetchall()
-            except psycopg.Error as error:
-                said = str(error)
-        if isinstance(said, str) or any("run the same undo there" in it for it in warnings):
+        if isinstance(said := answer(node, undo), str):
             said = answer(depot, undo)
         f.sync()
         wrong = {row[0] for row in set(before) ^ set(answer(depot, ROWS))}
@@ -112,7 +103,7 @@ def second_depot_brings_back_the_rest_of_a_tablets_mass_delete(f):
     tablet.rows(PURGE)
     f.sync()
     restore(f, second)
-    undo = f"SELECT siding.undo('{depot.one('SELECT max(transaction_id) FROM siding.history')}')"
+    undo = f"SELECT siding.undelete('{depot.one('SELECT max(transaction_id) FROM siding.history')}')"
     counts = []
     for node in second, second, depot, depot, second:
         f.sync()
@@ -155,3 +146,8 @@ def mended_depot_undoes_what_is_left_of_a_transactions_history(f):
 @case("held")
 def restarted_depot_undoes_a_large_update_whole(f):
     undo_after_a_restart(f, ())
+
+
+@case("wrong", "TOOLS-206")
+def restored_depot_leaves_no_inserted_row_of_a_mass_delete_that_it_knows_in_part(f):
+    undo_after_a_backup(f, [bulk(1, 200, first=1000)], f"{PURGE}; INSERT INTO defects VALUES (3, 1, 'purged')")

@@ -1,7 +1,7 @@
 """Undo of a transaction that took rows from a table which has been replaced by its copy."""
 from rig import answer, case
 from steps_merges import pause, resume
-from steps_policies import last_id, undo
+from steps_policies import last_id, undelete
 
 JOBS = ["CREATE TABLE jobs (id int PRIMARY KEY, note text)", "CREATE TABLE done (LIKE jobs)", "INSERT INTO jobs VALUES (1, 'a'), (2, 'b')"]
 REBUILD = "CREATE TABLE copy (LIKE jobs); INSERT INTO copy TABLE jobs; DROP TABLE jobs; ALTER TABLE copy RENAME TO jobs"
@@ -48,5 +48,6 @@ def mass_undo_keeps_the_copy_of_a_row_that_never_reached_the_depot(f):
     f.sync()
     transaction, notes = last_id(depot), "SELECT note FROM jobs UNION SELECT note FROM done ORDER BY 1"
     for _ in range(2):
-        warnings = undo(depot, transaction)
+        f.expect(depot.state(f"SELECT siding.undo('{transaction}')") == "55000", "refuses: the undo has guessed")
+        _, warnings = undelete(depot, transaction)
         f.expect(depot.rows(notes) == [("a",), ("b",), ("c",)], f"kept: {depot.rows(notes)} are left, with the warnings {warnings}")

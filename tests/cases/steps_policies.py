@@ -31,6 +31,14 @@ def undo(node, transaction):
     return warnings
 
 
+def undelete(node, transaction):
+    """How many rows it has put back, and its warnings."""
+    warnings = []
+    with connect(node.port) as conn:
+        conn.add_notice_handler(lambda it: warnings.append(it.message_primary))
+        return conn.execute("SELECT siding.undelete(%s)", [transaction]).fetchone()[0], warnings
+
+
 def is_refused(f, node, transaction, *tables):
     """Tries the undo, and rolls it back. If it is refused as inexact, the error must name a row of the first table."""
     before = [node.rows(f"SELECT _row_id::text, * FROM {table} ORDER BY 1") for table in tables]

@@ -68,7 +68,7 @@ fn warn(delete: &MassDelete) {
         rows = delete.rows,
         of = delete.rows_before,
         hint = format!(
-            "if that was a mistake, call siding.undo('{}') on a full depot",
+            "if that was a mistake, call siding.undelete('{}') on a full depot",
             delete.transaction_id
         ),
         "one transaction has deleted a large share of a table"

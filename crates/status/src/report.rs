@@ -298,7 +298,7 @@ fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterato
     let mass_deletes = survey.into_iter().flat_map(|survey| &survey.mass_deletes);
     let mass_deletes = Vec::from_iter(mass_deletes.map(|it| {
         format!(
-            "One transaction of {} has deleted {} rows of {}. If that was a mistake, call siding.undo('{}') on a full depot.",
+            "One transaction of {} has deleted {} rows of {}. If that was a mistake, call siding.undelete('{}') on a full depot.",
             it.peer, it.rows, it.table_name, it.transaction_id
         )
     }));

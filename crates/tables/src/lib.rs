@@ -42,7 +42,7 @@ pub use database::locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLo
 pub use database::moving::ClosedTable;
 pub use database::transaction::{
     Attachment, Copying, DueChecks, Flow, Isolation, Locked, LockedRow, PendingChecks, Savepoint,
-    SetColumns, Showing, Transaction, Using, unknown_transaction,
+    SetColumns, Showing, Transaction, Undo, Using, unknown_transaction,
 };
 pub use errors::{from_coded, from_members, from_store};
 pub use interpreter::{Interpreter, Judge};

@@ -22,7 +22,7 @@ use crate::bytes::{Reader, put_varint};
 use crate::document::Cell;
 use crate::ids::{RowId, ScopeId, WriterId};
 
-/// What a cell with an [`Edit`] is. The numbers are stored and sent, and there is room up to 7.
+/// What a cell with an [`Edit`] is. The numbers are stored and sent, in three bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Role {
     /// A new value.
@@ -42,6 +42,8 @@ pub enum Role {
     /// All that its author has added to a sum. It merges as a change does, but no other author replaces it, and queries
     /// read it even if it has not won. So a sum needs no merge rule of its own.
     Tally = 6,
+    /// A change that had lost in a deleted row, and has come back with that row. It never wins, whatever its time.
+    LostChange = 7,
 }
 
 impl Role {
@@ -55,6 +57,7 @@ impl Role {
             Self::Archived,
             Self::Stale,
             Self::Tally,
+            Self::LostChange,
         ];
         roles.get(usize::from(number)).copied()
     }

@@ -5,7 +5,7 @@
 use siding_query::{VirtualCursor, VirtualRead};
 use siding_store::{FeedPosition, HistorySearch};
 use siding_tables::{
-    HistoryRow, LastWrite, RowId, Snapshot, parse_transaction_id, unknown_transaction,
+    HistoryRow, LastWrite, RowId, Snapshot, Undo, parse_transaction_id, unknown_transaction,
 };
 use siding_values::{Call, Library, Result, Rows, Value, bail, timestamp_from_unix_micros};
 
@@ -28,7 +28,15 @@ pub const MASS_DELETE_COLUMNS: &str = "transaction_id text, applied_at timestamp
 
 pub(super) fn declare(library: &mut Library) {
     library
-        .scalar("siding.undo(transaction_id text) -> int8", undo)
+        .scalar("siding.undo(transaction_id text) -> int8", |call| {
+            take_back(call, |it| it.undo())
+        })
+        .volatile()
+        .accepts_null();
+    library
+        .scalar("siding.undelete(transaction_id text) -> int8", |call| {
+            take_back(call, |it| it.undelete())
+        })
         .volatile()
         .accepts_null();
     library
@@ -109,14 +117,11 @@ pub fn mass_deletes(_: &Runner, snapshot: &Snapshot) -> Result<Vec<Vec<Value>>> 
     Ok(snapshot.mass_deletes()?.into_iter().map(values).collect())
 }
 
-fn undo(call: &Call) -> Result<Value> {
+fn take_back(call: &Call, how: fn(Undo) -> Result<u64>) -> Result<Value> {
     let (runner, id) = (administrator(call)?, call.text(0));
     runner.transaction.hold_schema()?;
     let transaction = parse_transaction_id(id).ok_or_else(|| unknown_transaction(id))?;
-    runner
-        .transaction
-        .undo(transaction, call.context)
-        .map(count)
+    how(Undo::new(&runner.transaction, transaction, call.context)?).map(count)
 }
 
 fn changes(call: &Call) -> Result<Rows> {

@@ -7,13 +7,19 @@
 //! value:  | column: varint | (0 or length + 1) << 1 | was inserted: varint | old | 0, 1 for the same, or length + 2: varint | new |
 //! ```
 //!
+//! A delete also has a value for each of its row's [edits](HistoryEntry::edits), with [`EDIT`] for its column and the bytes as `old`:
+//!
+//! ```text
+//! new:    | column: varint | time: varint | writer: 8 | the edit |
+//! ```
+//!
 //! A change is a zigzag varint. The flags have the operation, and say which parts there are. So a row that its transaction
 //! inserted next to another takes two bytes.
 
 use siding_crdt::bytes::{Reader, put_sized, put_varint};
 use siding_crdt::{
-    BlobId, BlobRef, CellValue, ColumnId, HybridTimestamp, RowId, RowKey, ScopeId, ScopeSet,
-    TableId, Version, WriterId,
+    BlobId, BlobRef, Cell, CellValue, ColumnId, Dot, Edit, HybridTimestamp, RowId, RowKey, ScopeId,
+    ScopeSet, TableId, Version, WriterId,
 };
 use siding_disk::Result;
 
@@ -26,6 +32,9 @@ const HAS_WRITER: u8 = 32;
 const HAS_TIME: u8 = 64;
 /// Nearly all times are whole milliseconds.
 const IN_MILLIS: u8 = 128;
+
+/// No history has this column's own values.
+const EDIT: ColumnId = ColumnId::DELETED;
 
 const IS_OPEN: u64 = 1 << 32;
 const SERIES_LEN: usize = 12;
@@ -153,6 +162,27 @@ impl HistoryEntry {
             .find(|it| it.column == ColumnId::LOCATION)?;
         Reader(value.old.as_ref()?).u64()
     }
+
+    /// A deleted row's tallies, and the unshown values that the delete has ended. Earlier releases recorded none.
+    pub fn edits(&self) -> impl Iterator<Item = Cell> {
+        let values = self.values.iter().filter(|it| it.column == EDIT);
+        values.filter_map(|value| {
+            let mut reader = Reader(value.new.as_ref()?);
+            let column = ColumnId(reader.varint()?.try_into().ok()?);
+            let time = HybridTimestamp::at(reader.varint()?);
+            let author = WriterId(reader.u64()?);
+            Some(Cell {
+                scope: self.scopes.0,
+                column,
+                version: Version { time, author },
+                place: Dot::PENDING,
+                erased: false,
+                value: value.old.clone()?,
+                seal: None,
+                edit: Some(Edit::decode(&mut reader, author)?),
+            })
+        })
+    }
 }
 
 impl<'a> HistoryValue<&'a [u8]> {
@@ -164,6 +194,23 @@ impl<'a> HistoryValue<&'a [u8]> {
             new: None,
             was_inserted: false,
         }
+    }
+
+    /// Appends what [`HistoryEntry::edits`] reads.
+    pub(crate) fn encode_edit(cell: &Cell, out: &mut Vec<u8>) {
+        let Version { time, author } = cell.version;
+        let mut about = Vec::new();
+        put_varint(&mut about, cell.column.0.into());
+        put_varint(&mut about, time.micros);
+        about.extend(author.0.to_be_bytes());
+        (cell.edit.expect("it is an edit")).encode(author, &mut about);
+        let value = HistoryValue {
+            column: EDIT,
+            old: Some(&cell.value[..]),
+            new: Some(&about[..]),
+            was_inserted: false,
+        };
+        value.encode(out);
     }
 
     #[inline]

@@ -312,6 +312,10 @@ impl<'a> Recorder<'a> {
         if let Some(rank) = (self.recording.schema_before).seniority(row.key.table, row.old) {
             HistoryValue::of_seniority(&rank.to_be_bytes()).encode(&mut self.values);
         }
+        for edit in edits_for_an_undo(row.stored, row.new) {
+            self.keep_blob(row.key, edit);
+            HistoryValue::encode_edit(edit, &mut self.values);
+        }
         // A column with no cell has its default. Only now is it known which columns the row has.
         let columns = self.columns.take().expect(LOOKED_AT);
         for column in columns.all.iter().flatten() {
@@ -392,10 +396,8 @@ impl<'a> Recorder<'a> {
         (old, new): (Option<&Cell>, Option<&Cell>),
         root: Option<Version>,
     ) {
-        if let Some(reference) = old.and_then(|cell| BlobRef::decode(&cell.value)) {
-            let blob = reference.id(key);
-            self.cost_of_blobs += self.recording.cost_of(&blob);
-            self.blobs.push(blob);
+        if let Some(old) = old {
+            self.keep_blob(key, old);
         }
         let value = HistoryValue {
             column,
@@ -404,6 +406,15 @@ impl<'a> Recorder<'a> {
             was_inserted: root.is_some_and(|root| old.is_none_or(|cell| cell.version == root)),
         };
         value.encode(&mut self.values);
+    }
+
+    #[inline]
+    fn keep_blob(&mut self, key: RowKey, old: &Cell) {
+        if let Some(reference) = BlobRef::decode(&old.value) {
+            let blob = reference.id(key);
+            self.cost_of_blobs += self.recording.cost_of(&blob);
+            self.blobs.push(blob);
+        }
     }
 
     /// Adds an entry, with the values that have been added since the last.
@@ -616,6 +627,24 @@ impl<'r> Row<'r> {
         let is_new = !self.old.all_cells().any(has_its_place);
         client.filter(|_| is_new)
     }
+}
+
+/// See [`HistoryEntry::edits`].
+fn edits_for_an_undo<'r>(old: &'r Document, deleted: &Document) -> SmallVec<[&'r Cell; 8]> {
+    let mut edits = old.unshown_edits();
+    if !edits.is_empty() {
+        let still_listed = deleted.unshown_edits();
+        edits.retain(|edit| {
+            !edit.is_tally()
+                && old.value(edit.column) != Some(&edit.value[..])
+                && still_listed.iter().all(|it| !it.is_form_of(edit))
+        });
+    }
+    if old.cells().iter().any(Cell::is_tally) {
+        let standing = old.standing_edits().into_iter();
+        edits.extend(standing.filter(|it| it.is_tally() && !it.erased));
+    }
+    edits
 }
 
 /// The location of a row that is all as its insert left it.

@@ -33,7 +33,7 @@ pub(crate) fn record(
         return Ok(());
     }
     for delete in old.deleters() {
-        if !undone::has(stored, undone::key(delete, None))?
+        if !undone::has_withdrawn_deletes(stored, delete)?
             && !undone::has(stored, key_of(key, delete))?
         {
             draft.write_aside(ScopeId::DEPOTS, |draft| write(key, delete, draft))?;

@@ -23,7 +23,7 @@ mod dumped_children;
 mod load;
 mod local_tables;
 mod locking;
-mod masked_values;
+pub(crate) mod masked_values;
 mod merged_rows;
 mod merges;
 mod numbering;
@@ -61,7 +61,7 @@ pub use copies::{Copying, Flow, Showing};
 pub use locking::{Locked, LockedRow};
 pub(crate) use merges::LocalCommits;
 pub use rows::SetColumns;
-pub use undo::unknown_transaction;
+pub use undo::{Undo, unknown_transaction};
 
 use self::commit::Sweep;
 use self::constraints::{Check, Timing};
@@ -152,8 +152,7 @@ struct State {
     dismissed: Vec<(Tick, Dismissal)>,
     /// The rows that it has deleted along with the one for which they were set aside.
     hidden_deletes: BTreeMap<siding_store::RowId, (Tick, set_aside::Cause)>,
-    /// The records of what it has [undone](crate::derive::undone).
-    undone: BTreeMap<siding_store::RowKey, (Tick, undo::Record)>,
+    undone: undo::UndoRecords,
     /// Those whose state the commit must take to other nodes.
     sequences: BTreeSet<Oid>,
     restarts: Vec<(Tick, Oid, Restart)>,
@@ -422,7 +421,7 @@ impl Transaction {
         state.dismissed.retain(|(at, _)| *at < tick);
         state.hidden_deletes.retain(|_, (at, _)| *at < tick);
         state.rescoping.private_writes.retain(|it| it.tick < tick);
-        state.undone.retain(|_, (at, _)| *at < tick);
+        state.undone.roll_back(tick);
         self.reader.dismissed_updates.lock().roll_back(tick);
         state.restarts.retain(|(at, ..)| *at < tick);
         state.timing = savepoint.timing.clone();

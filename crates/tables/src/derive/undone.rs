@@ -7,6 +7,8 @@
 //! Each deleted row that has been put back has a record too, with its new id. Another node's delete of it can arrive at any time,
 //! and be undone. So has each row whose sum has been changed back, since two depots can have its entry under different scopes.
 //!
+//! One kind is in the deleted row's own scope, since tablets need it too: how much of a late addition has come back with its row.
+//!
 //! In a fork two depots have the right, and both can undo. Each writes a column of its own, so a record with two shows that.
 
 use std::collections::BTreeSet;
@@ -22,6 +24,8 @@ use crate::schema::sums;
 
 const TABLE: TableId = TableId(30);
 const ROWS: TableId = TableId(31);
+const AMOUNTS: TableId = TableId(54);
+/// Those in which a record with two authors is listed.
 pub(crate) const TABLES: [TableId; 2] = [TABLE, ROWS];
 
 /// Enough that no two depots choose the same.
@@ -33,8 +37,30 @@ pub(crate) fn key(transaction: Version, scope: Option<ScopeId>) -> RowKey {
     RowKey::new(TABLE, RowId::named(&[&transaction.to_bytes(), &scope]))
 }
 
-/// The record that the depot which undid a mass delete may not have known all of its rows.
-pub(crate) fn key_of_remainder(transaction: Version) -> RowKey {
+/// The records of an undelete whose first row was `row`. One is of all undeletes of `transaction`. The other is this call's
+/// own, so that its author is among the [`undoers`].
+pub(crate) fn keys_of_undelete(transaction: Version, row: RowKey) -> [RowKey; 2] {
+    let own = RowId::named(&[&transaction.to_bytes(), b"undelete", &row.to_bytes()]);
+    [
+        keys_of_withdrawn_deletes(transaction)[1],
+        RowKey::new(TABLE, own),
+    ]
+}
+
+/// The records that `transaction` has been undone, and undeleted. Either says that its deletes were a mistake.
+pub(crate) fn keys_of_withdrawn_deletes(transaction: Version) -> [RowKey; 2] {
+    let undelete = RowId::named(&[&transaction.to_bytes(), b"undelete"]);
+    [key(transaction, None), RowKey::new(TABLE, undelete)]
+}
+
+/// Whether one of those is stored.
+pub(crate) fn has_withdrawn_deletes(stored: &Snapshot, transaction: Version) -> Result<bool> {
+    let [undo, undelete] = keys_of_withdrawn_deletes(transaction);
+    Ok(has(stored, undo)? || has(stored, undelete)?)
+}
+
+/// What release 0.5.0 recorded if it undid a mass delete without knowing all of its rows.
+pub(crate) fn key_of_partial_undo(transaction: Version) -> RowKey {
     RowKey::new(TABLE, RowId::named(&[&transaction.to_bytes(), b"rest"]))
 }
 
@@ -56,7 +82,15 @@ pub(crate) fn key_of_sums(transaction: Version, row: RowKey) -> RowKey {
 }
 
 /// The record of how much of the additions in a deleted row's `tally` came back with that row.
-pub(crate) fn key_of_tally(row: RowKey, tally: &Cell) -> RowKey {
+pub(crate) fn key_of_amount(row: RowKey, tally: &Cell) -> RowKey {
+    let run = tally.edit.map_or(tally.version.author, |it| it.author);
+    let (column, run) = (tally.column.0.to_be_bytes(), run.0.to_be_bytes());
+    let name = RowId::named(&[&key_of_restored(row).to_bytes(), &column, &run]);
+    RowKey::new(AMOUNTS, name)
+}
+
+/// The same as release 0.5.0 wrote it, in the depots' scope.
+fn key_of_amount_in_format_9(row: RowKey, tally: &Cell) -> RowKey {
     let (column, run) = (
         tally.column.0.to_be_bytes(),
         tally.version.author.0.to_be_bytes(),
@@ -67,11 +101,16 @@ pub(crate) fn key_of_tally(row: RowKey, tally: &Cell) -> RowKey {
 
 /// The amount in that record.
 pub(crate) fn restored_of(stored: &Snapshot, row: RowKey, tally: &Cell) -> Result<Option<Numeric>> {
-    let record = stored
-        .document(key_of_tally(row, tally))
-        .map_err(from_store)?;
-    let first = record.columns().min_by_key(|cell| cell.version);
-    Ok(first.and_then(|it| sums::decode_number(&it.value)))
+    for key in [
+        key_of_amount(row, tally),
+        key_of_amount_in_format_9(row, tally),
+    ] {
+        let record = stored.document(key).map_err(from_store)?;
+        if let Some(first) = record.columns().min_by_key(|cell| cell.version) {
+            return Ok(sums::decode_number(&first.value));
+        }
+    }
+    Ok(None)
 }
 
 /// The id under which an undo has put the deleted `row` back.
@@ -101,12 +140,13 @@ pub(crate) fn has(stored: &Snapshot, key: RowKey) -> Result<bool> {
 
 pub(crate) fn write(
     (key, value): (RowKey, Value),
+    scope: ScopeId,
     writer: WriterId,
     draft: &mut WriteSet,
 ) -> Result<()> {
     let column = ColumnId(ColumnId::FIRST_USER.0 + writer.0 as u32 % COLUMNS);
     let values = [(column, cell::to_vec(&value))];
-    let written = draft.update(key, Document::EMPTY, Location::of(ScopeId::DEPOTS), values);
+    let written = draft.update(key, Document::EMPTY, Location::of(scope), values);
     written.map_err(from_store)
 }
 

@@ -1,4 +1,4 @@
-//! The peers' transactions that have deleted much of a table, which an operator may want to undo.
+//! The peers' transactions that have deleted much of a table, which an operator may want to take back.
 
 use std::sync::Arc;
 
@@ -22,7 +22,7 @@ pub struct MassDelete {
     pub rows: u64,
     /// How many the table had on this node.
     pub rows_before: u64,
-    /// Only a full depot knows of that.
+    /// Whether it has been undone or undeleted, which only a full depot knows.
     pub is_undone: bool,
 }
 
@@ -44,7 +44,7 @@ impl Snapshot {
                 table_name: describer.catalog.listed_name(delete.table.0),
                 rows: delete.rows,
                 rows_before: delete.rows_before,
-                is_undone: undone::has(&self.stored, undone::key(delete.transaction, None))?,
+                is_undone: undone::has_withdrawn_deletes(&self.stored, delete.transaction)?,
             });
         }
         Ok(found)

@@ -306,7 +306,7 @@ impl Transaction {
 
     fn draft(&self, catalog: &Catalog, rescoped: &[Oid]) -> Result<Drafted> {
         let latest = self.latest();
-        let records = self.records_of_undo(&latest)?.into_iter();
+        let undone = super::undo::UndoCommit::of(self, &latest)?;
         let mut state = self.state.lock();
         let parents = std::mem::take(&mut state.parents);
         let mut draft = self
@@ -342,10 +342,8 @@ impl Transaction {
             definitions.entry(*oid).or_default().push(change);
         }
         let (mut sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
-        let is_undo = !state.undone.is_empty();
-        if is_undo {
-            super::undo::write_records(self.database().store(), records, &mut draft)?;
-        }
+        let is_undo = !undone.is_empty();
+        undone.write(self.database().store(), &mut draft)?;
         let hidden_deletes = state.hidden_deletes.clone();
         let may_leave_orphans = state.keeps_notes;
         let answered = state.rescoping.answered.clone();

@@ -120,6 +120,7 @@ impl Transaction {
         }
         let mut draft = self.database().store().draft(stored);
         draft.skip_gate();
+        let now = (self.database().store().options().clock)();
         let dismissed = &self.reader.dismissed_updates.lock().entries;
         for key in rows_of(dismissed) {
             for archived in Archived::all(stored, Part::Row(key)) {
@@ -136,10 +137,14 @@ impl Transaction {
                 let version = write.version()?;
                 let is_ended = |lost: &Cell| {
                     let given = version.change(lost.column);
-                    write.deleted || given.is_some_and(|bytes| columns.has_value(lost, bytes))
+                    given.is_some_and(|bytes| columns.has_value(lost, bytes))
                 };
                 for archived in Archived::all(stored, Part::Row(log.table.key(write.row))) {
-                    archived?.end(is_ended, &mut draft)?;
+                    if write.deleted {
+                        archived?.note_delete_of_row(now, &mut draft)?;
+                    } else {
+                        archived?.end(is_ended, &mut draft)?;
+                    }
                 }
             }
         }
@@ -151,7 +156,11 @@ impl Transaction {
                 SweepKind::EraseConverted(_) => false,
             };
             for archived in Archived::all(stored, Part::Table(sweep.table.oid)) {
-                archived?.end(is_ended, &mut draft)?;
+                if sweep.kind == SweepKind::Delete && catalog.table(sweep.table.oid).is_some() {
+                    archived?.note_delete_of_row(now, &mut draft)?;
+                } else {
+                    archived?.end(is_ended, &mut draft)?;
+                }
             }
         }
         Ok(Some(draft))

@@ -162,7 +162,7 @@ impl Transaction {
     }
 
     /// Claims a key, or else gives a row that has it.
-    fn claim(
+    pub(super) fn claim(
         &self,
         table: &Arc<Table>,
         index: &Index,

@@ -49,6 +49,8 @@ enum Fact {
     Ended,
     /// Each of its archivers is named. Those of release 0.4.0 are not, so no testimony refutes them.
     HasNamedArchivers,
+    /// A full depot has deleted its row at this time. It is no longer listed, and is kept only while an undo may want it.
+    RowDeletedAt(u64),
 }
 
 impl Fact {
@@ -247,7 +249,43 @@ impl Archived {
 
     /// The lost values, as edits with the entry's [id](EntryId::of).
     pub fn cells(&self) -> impl Iterator<Item = Cell> {
-        self.unended().filter(|it| !self.is_withdrawn(it.column))
+        let is_listed =
+            |it: &Cell| !self.is_withdrawn(it.column) && self.row_deleted_at(it).is_none();
+        self.unended().filter(is_listed)
+    }
+
+    /// Those that were listed until a full depot deleted their row.
+    pub fn cells_of_deleted_row(&self) -> impl Iterator<Item = Cell> {
+        let was_listed =
+            |it: &Cell| !self.is_withdrawn(it.column) && self.row_deleted_at(it).is_some();
+        self.unended().filter(was_listed)
+    }
+
+    fn row_deleted_at(&self, value: &Cell) -> Option<u64> {
+        self.facts(value.column).find_map(|fact| match fact {
+            Fact::RowDeletedAt(micros) => Some(micros),
+            _ => None,
+        })
+    }
+
+    /// Takes the values off the list, since their row is deleted at the time `micros`.
+    pub fn note_delete_of_row(&self, micros: u64, draft: &mut WriteSet) -> Result<()> {
+        let values = self
+            .unended()
+            .filter(|it| self.row_deleted_at(it).is_none());
+        let facts = Vec::from_iter(values.map(|it| Fact::RowDeletedAt(micros).about(&it)));
+        if facts.is_empty() {
+            return Ok(());
+        }
+        (draft.update(self.key, &self.document, LOCATION, facts)).map_err(from_store)
+    }
+
+    /// Ends the values whose row was deleted by the time `micros`.
+    pub fn end_if_row_was_deleted_by(&self, micros: u64, draft: &mut WriteSet) -> Result<()> {
+        self.end(
+            |it| self.row_deleted_at(it).is_some_and(|at| at <= micros),
+            draft,
+        )
     }
 
     fn is_withdrawn(&self, column: ColumnId) -> bool {

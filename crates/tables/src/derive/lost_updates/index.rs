@@ -69,7 +69,7 @@ pub(crate) enum Pointer {
     InRow(Summary),
     /// The key of a row of the archive.
     Archived(RowKey),
-    /// The same for one whose values had been ended before they were archived.
+    /// The same for one whose values had been ended before they were archived, or whose row has been deleted.
     Withdrawn(RowKey),
 }
 

@@ -22,6 +22,7 @@ use siding_store::{
 };
 use siding_values::Result;
 
+use super::archive::Archived;
 use super::index::{self, Part, Pointer};
 use super::{Columns, EntryId, archive, entries};
 use crate::derive::{catalog_of, closing};
@@ -332,10 +333,21 @@ impl Tidier {
         };
         let mut due = now.saturating_sub(KEPT_MICROS);
         let (mut rows, mut is_staggered) = (Vec::new(), false);
+        // The archived values of a deleted row are kept for an undo, for as long as the row's own are.
+        let history_start =
+            now.saturating_sub(u64::from(store.options().history_days) * 24 * HOUR_MICROS);
+        let mut expired = new_draft(store, &stored);
         for found in index::read(&stored, pass.next_row.take().map_or(Part::All, Part::From)) {
             interrupt.check()?;
-            let (key, Pointer::InRow(summary)) = found? else {
-                continue;
+            let (key, summary) = match found? {
+                (key, Pointer::InRow(summary)) => (key, summary),
+                (_, Pointer::Withdrawn(entry)) => {
+                    if let Some(entry) = Archived::read(&stored, entry)? {
+                        entry.end_if_row_was_deleted_by(history_start, &mut expired)?;
+                    }
+                    continue;
+                }
+                (_, Pointer::Archived(_)) => continue,
             };
             let since = summary.untidy_since.unwrap_or(u64::MAX);
             // The membership is read only once there is something to do.
@@ -352,6 +364,9 @@ impl Tidier {
             rows.push(key);
         }
         pass.reading += began.elapsed();
+        if !expired.scopes().is_empty() {
+            store.commit(expired).map_err(from_store)?;
+        }
         if pass.next_row.is_none() {
             let rest = std::mem::take(&mut pass.reading) * REST_PER_PASS;
             pass.rests_until = Some(

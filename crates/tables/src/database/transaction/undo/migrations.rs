@@ -13,6 +13,44 @@ use crate::schema::catalog::{Column, Oid, Table, stored};
 use crate::schema::row_version::push_change;
 
 impl Undo<'_> {
+    /// Notes the tables and columns that the transaction has dropped. Their values cannot come back, and what it wrote may be
+    /// their only copy. This goes by the schema, since only the history of its own depot says who erased them.
+    pub(super) fn note_drops(&mut self) -> Result<()> {
+        let (catalog, latest) = (self.by.catalog(), self.by.latest());
+        let has_dropped = |oid: Oid| -> Result<bool> {
+            if !catalog.objects.get(oid).is_some_and(|it| it.is_dropped()) {
+                return Ok(false);
+            }
+            let definition = latest
+                .stored
+                .document(stored::key(oid))
+                .map_err(from_store)?;
+            let has_written = |cell| {
+                (definition.cell(cell))
+                    .is_some_and(|it| it.version.transaction() == self.transaction)
+            };
+            Ok(has_written(stored::DROPPED) && !has_written(ColumnId::LOCATION))
+        };
+        for table in catalog
+            .objects
+            .tables()
+            .filter(|it| it.materialized.is_none())
+        {
+            if has_dropped(table.oid)? {
+                self.shortfalls.dropped.push(table.name.clone());
+                continue;
+            }
+            for (column, _) in catalog.columns_ever(table.oid) {
+                if has_dropped(column.oid)? {
+                    self.shortfalls
+                        .dropped
+                        .push(format!("{}.{}", table.name, column.name));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Notes the rows in which the transaction changed a column that has been dropped, if another may be its copy.
     pub(super) fn note_replaced_columns(&mut self, entries: &[HistoryEntry]) -> Result<()> {
         let mut replaced = BTreeMap::new();
@@ -81,18 +119,17 @@ impl Undo<'_> {
             let version = self.by.latest().version(table, row)?.unwrap_or_default();
             self.by
                 .log(table, row, version.changed(&mut changes), false)?;
-            self.by.state.lock().keeps_notes = true;
+            self.list_violations();
         }
         Ok(())
     }
 
     /// A statement's values meet their domains as they are cast. An old value may be from before one of the constraints.
-    pub(super) fn check_domain(&mut self, column: &Column, value: &Value) -> Result<()> {
+    pub(super) fn check_domain(&self, column: &Column, value: &Value) -> Result<()> {
         if value.is_lazy() || column.generated.is_some() {
             return Ok(());
         }
-        let checked = check_domains_in(value, &column.data_type, self.context);
-        self.shortfalls.judge(checked)
+        check_domains_in(value, &column.data_type, self.context)
     }
 }
 

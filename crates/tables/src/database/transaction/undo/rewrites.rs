@@ -1,6 +1,6 @@
 //! Telling a transaction's own value from an equal one that somebody wrote later, in a row whose cells an undo has written.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use siding_store::{Cell, HistoryEntry, Operation, RowKey, Version};
 use siding_values::Result;
@@ -10,17 +10,18 @@ use crate::derive::undone;
 use crate::errors::from_store;
 
 impl Undo<'_> {
-    /// Finds the columns of such rows that were changed after `transaction`, by others which have not been undone.
+    /// Finds the columns of such rows that were changed after the transaction, by others which have not been undone.
     pub(super) fn find_rewrites(
-        &mut self,
-        transaction: Version,
+        &self,
+        undoers: &BTreeSet<Version>,
         entries: &[HistoryEntry],
-    ) -> Result<()> {
-        if self.undoers.is_empty() && !self.follows_own_undo {
-            return Ok(());
+    ) -> Result<BTreeMap<RowKey, Vec<usize>>> {
+        let mut rewritten = BTreeMap::<RowKey, Vec<usize>>::new();
+        if undoers.is_empty() && !self.ledger.has_own() {
+            return Ok(rewritten);
         }
         let (catalog, latest) = (self.by.catalog(), self.by.latest());
-        let is_undoers = |it: &Cell| self.undoers.contains(&it.version.transaction());
+        let is_undoers = |it: &Cell| undoers.contains(&it.version.transaction());
         // Each id that such a row has had, with the one in its entry.
         let mut ids = BTreeMap::<RowKey, RowKey>::new();
         for entry in entries {
@@ -34,26 +35,26 @@ impl Undo<'_> {
                 let mut next = Some(entry.key.row);
                 while let Some(key) = next.map(|id| table.key(id)) {
                     ids.insert(key, entry.key);
-                    next = self.by.restored_as(key)?;
+                    next = self.ledger.restored_as(key)?;
                 }
             }
         }
         if ids.is_empty() {
-            return Ok(());
+            return Ok(rewritten);
         }
         let updates = latest
             .stored
-            .updates_after(transaction, ids.keys().copied());
+            .updates_after(self.transaction, ids.keys().copied());
         for later in updates.map_err(from_store)? {
             self.by.reader.interrupt.check()?;
             if let Some(table) = catalog.table(later.key.table.0)
-                && !self.undoers.contains(&later.transaction)
-                && !self.by.has_undone(undone::key(later.transaction, None))?
+                && !undoers.contains(&later.transaction)
+                && !self.ledger.has(undone::key(later.transaction, None))?
             {
-                let rewritten = self.rewritten.entry(ids[&later.key]).or_default();
-                rewritten.extend(values::changed_by(table, &later)?);
+                let columns = rewritten.entry(ids[&later.key]).or_default();
+                columns.extend(values::changed_by(table, &later)?);
             }
         }
-        Ok(())
+        Ok(rewritten)
     }
 }

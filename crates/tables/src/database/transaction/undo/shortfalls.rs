@@ -1,9 +1,9 @@
-//! What keeps an undo from being exact. It fails for any of that, unless it undoes a mass delete, which only warns.
+//! What keeps rows from being made what they were. `siding.undo` fails for any of that, and `siding.undelete` warns.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use siding_store::RowKey;
-use siding_values::{Coercion, Error, NoSession, Result, Type, Value, error};
+use siding_values::{Coercion, NoSession, Result, Type, Value, error};
 
 use crate::schema::catalog::Catalog;
 
@@ -23,7 +23,10 @@ pub(super) enum Shortfall {
     OtherParent,
     ReplacedColumn,
     DroppedTable,
-    PossibleCopy,
+    DeletedAgain,
+    DeletedLater,
+    KeyTaken,
+    ParentSkipped,
 }
 
 impl Shortfall {
@@ -56,9 +59,14 @@ impl Shortfall {
             Self::DroppedTable => {
                 "of the transaction's rows are of a table that has been dropped or made local"
             }
-            Self::PossibleCopy => {
-                "rows that the transaction inserted must stay, since they may be copies of rows that cannot come back"
+            Self::DeletedAgain => {
+                "of the transaction's rows have been put back before, and deleted again"
             }
+            Self::DeletedLater => {
+                "rows were skipped, because a later transaction deleted them too, and it takes an undelete of that one"
+            }
+            Self::KeyTaken => "rows were skipped, because their key is taken",
+            Self::ParentSkipped => "rows were skipped, because they refer to a row that was",
             Self::RestoredSum => {
                 "of the transaction's rows have a sum that another undo has put back with later changes in it, which must be undone first"
             }
@@ -66,62 +74,52 @@ impl Shortfall {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Shortfalls {
-    is_mass_delete: bool,
     rows: BTreeMap<Shortfall, BTreeSet<RowKey>>,
     /// Whether the history may lack some of the transaction's entries.
-    has_gap: bool,
-    /// The first constraint that has been broken.
-    violation: Option<Error>,
+    pub has_gap: bool,
+    /// The names of the tables and columns that the transaction has dropped.
+    pub dropped: Vec<String>,
 }
 
 impl Shortfalls {
-    pub fn new(is_mass_delete: bool, has_gap: bool) -> Self {
-        Self {
-            is_mass_delete,
-            rows: BTreeMap::new(),
-            has_gap,
-            violation: None,
-        }
-    }
-
     pub fn note(&mut self, shortfall: Shortfall, row: RowKey) {
         self.rows.entry(shortfall).or_default().insert(row);
     }
 
-    /// Passes the outcome of a check on, unless the row is to be listed instead.
-    pub fn judge(&mut self, check: Result<()>) -> Result<()> {
-        match check {
-            Err(error) if self.is_mass_delete && crate::errors::is_of_row(&error) => {
-                self.violation.get_or_insert(error);
-                Ok(())
-            }
-            other => other,
-        }
+    pub fn has_row(&self, row: RowKey) -> bool {
+        self.rows.values().any(|rows| rows.contains(&row))
     }
 
-    pub fn has_violation(&self) -> bool {
-        self.violation.is_some()
+    /// Whether another depot's history may have more.
+    pub fn may_lack_rows(&self) -> bool {
+        self.has_gap || self.rows.contains_key(&Shortfall::NeverHere)
     }
 
-    /// The warnings of a mass delete. Any other transaction gets them as an error.
-    pub fn into_warnings(self, catalog: &Catalog) -> Result<Vec<String>> {
+    /// One for each kind.
+    pub fn lines(&self, catalog: &Catalog) -> Result<Vec<String>> {
         let mut lines = Vec::new();
         for (shortfall, rows) in &self.rows {
             let (count, reason) = (rows.len(), shortfall.reason());
             lines.push(format!("{count} {reason}: {}", names(catalog, rows)?));
         }
+        if !self.dropped.is_empty() {
+            let names = self.dropped.join(", ");
+            lines.push(format!(
+                "the transaction dropped {names}, whose values cannot be put back"
+            ));
+        }
         if self.has_gap {
             lines.push("siding.history may lack some of the transaction's rows".to_owned());
         }
-        if let Some(violation) = self.violation {
-            lines.push(format!(
-                "some rows now break constraints, and are listed in siding.conflicts: {}",
-                violation.message
-            ));
-        }
-        if self.is_mass_delete || lines.is_empty() {
-            return Ok(lines);
+        Ok(lines)
+    }
+
+    pub fn require_none(&self, catalog: &Catalog) -> Result<()> {
+        let lines = self.lines(catalog)?;
+        if lines.is_empty() {
+            return Ok(());
         }
         let error = error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,

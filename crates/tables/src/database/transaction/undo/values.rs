@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use siding_store::{BlobRef, CellValue, ColumnId, HistoryEntry, HistoryValue, RowKey, Version};
+use siding_store::{
+    BlobRef, Cell, CellValue, ColumnId, Document, HistoryEntry, HistoryValue, RowKey, Version,
+};
 use siding_values::{Numeric, Result, Value};
 
 use super::shortfalls::Shortfall;
@@ -168,6 +170,15 @@ impl Comparison<'_> {
             .or_else(|| sum.set_has_seen(&stored, transaction));
         Ok(match is_replaced {
             Some(true) => self.later_writer(set.version),
+            // Release 0.4.0 recorded only the total that a set saw, and additions that it missed can come to zero.
+            None if set.version.author != transaction.author
+                && !has_receipt(&stored, sum.cells.receipt, set)
+                && self.later_writer(set.version) != Writer::Restorer
+                && (by_clocks == Writer::Later
+                    || !has_added_since(&stored, sum.cells.tallies, transaction, set)) =>
+            {
+                Writer::Concurrent
+            }
             _ if by_clocks == Writer::Later
                 && set.version.author != transaction.author
                 && sum.has_unseen_additions(&stored) =>
@@ -250,6 +261,21 @@ impl Comparison<'_> {
         let written = new_values(&self.row.table, self.entry)?;
         Ok(written[position].is_identical(&self.row.values[position]))
     }
+}
+
+fn has_receipt(row: &Document, receipt: ColumnId, set: &Cell) -> bool {
+    let mut sources = set.version.sources().map(Version::transaction);
+    (row.cell(receipt)).is_some_and(|receipt| sources.any(|it| it == receipt.version.transaction()))
+}
+
+/// Whether the run that made `addition` has added to the row in the knowledge of `set`.
+fn has_added_since(row: &Document, tallies: ColumnId, addition: Version, set: &Cell) -> bool {
+    let own = row
+        .tallies(tallies)
+        .into_iter()
+        .filter(|it| it.version.author == addition.author);
+    let mut known = own.filter_map(sums::before_latest_set);
+    known.any(|(digest, _)| set.version.sources().any(|it| it.digest() == digest))
 }
 
 /// By how much an update has raised the sum at `position`. `None` if a total is no number.
@@ -361,7 +387,7 @@ fn decode(
     side: fn(&HistoryValue) -> Option<&CellValue>,
 ) -> Result<Vec<Value>> {
     let mut cells = Vec::new();
-    for value in &entry.values {
+    for value in entry.values.iter().filter(|it| it.column.is_user()) {
         if let Some(bytes) = side(value) {
             let column = table
                 .columns
