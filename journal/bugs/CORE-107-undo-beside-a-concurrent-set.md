@@ -8,3 +8,5 @@
 - **Test:** `--case CORE-107`.
 - **Cost:** Each set of a sum writes one more cell, with 16 bytes for each tally of the row.
 - **The rest, reproduced** after an upgrade from 0.4.0: `undo_misses_no_addition_that_a_set_of_0_4_0_had_not_seen` is expected to fail.
+
+**In 0.6.0** an undo refuses an addition if another node's set with no receipt may have followed it ([earlier-releases.md](../earlier-releases.md)).

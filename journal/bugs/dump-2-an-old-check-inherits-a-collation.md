@@ -9,3 +9,5 @@
 **No fix was tried.** The dump would have to write `COLLATE "C"` on such arguments. The changelog says to create such checks again, and a backup restores them as they are.
 
 **Tests.** `--case DUMP-2` is an expected failure, and needs 0.4.0's binary.
+
+**In 0.6.0** the text of such a check, index or column gives those arguments `COLLATE "C"` ([earlier-releases.md](../earlier-releases.md)).

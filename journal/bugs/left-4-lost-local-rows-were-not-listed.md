@@ -14,3 +14,5 @@
 
 **The other half** has no fix: a losing value that 0.3.0 or an earlier release wrote is not listed. Those releases did not record what an update had seen, so an unseen value cannot be told from one that was replaced on purpose.
 `losing_value_that_0_3_0_wrote_is_listed` shows that, and is expected to fail. It passes with the binary of 0.4.0.
+
+**In 0.6.0** the other half is a stated limit, with a case of what happens ([earlier-releases.md](../earlier-releases.md)).

@@ -15,3 +15,5 @@ We had thought that this needs a release. It does not. A row from after the upgr
 **Cost.** One more cell in such a row.
 
 **What is left,** by reading. A further move by a node that lacks the row's first scope has no such link, and nor has that of a row whose root 0.1.0 forgot.
+
+**In 0.6.0** what is left is a stated limit ([earlier-releases.md](../earlier-releases.md)).

@@ -39,3 +39,5 @@ that had copies in its own scope saw no need for NULLs. A row is now whole as we
 A row that 0.3.0 showed in part, and that a user updated in that state, has the same cells as a rescued one on its tablet. So it stays as 0.3.0 showed it until a depot has heard of it.
 
 **The rest, reproduced** by a model-run test on real nodes. On 0.3.0 the user moved such a row to the tablet's scope and wrote it again. After the upgrade its other column reads NULL until a depot has heard. `row_that_0_3_0_showed_in_part_stays_so_after_an_update` is expected to fail. A row that was only updated in the global scope did not show in part. No fix was tried.
+
+**In 0.6.0** the rest is a stated limit, with a case of what happens ([earlier-releases.md](../earlier-releases.md)).

@@ -13,3 +13,5 @@ The cells' times would have needed no record, but in a fork the replacement can 
 **What is left.** Earlier releases recorded nothing, so their indexes keep an old body, as they did then.
 
 **The rest, reproduced** by a model-run test on real nodes. A unique index that 0.3.0 made in a fork takes two rows for which the function now gives one value, and nothing is listed. A query by that function answered rightly. `index_of_0_3_0_keeps_a_body_that_a_fork_has_replaced` is expected to fail. No fix was tried.
+
+**In 0.6.0** the check also renews an index or column with no record, if another writer has replaced its function ([earlier-releases.md](../earlier-releases.md)).

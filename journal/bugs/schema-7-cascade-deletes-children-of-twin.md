@@ -49,3 +49,5 @@ The children of a twin that is renumbered with no cascade point to the other twi
 `child_that_takes_its_scope_from_twins_goes_with_one_of_them`. An insert has already looked its parents up, so that costs a look-up only when such a child's key is updated. Children from before 0.4.0 lack the note.
 
 **The rest, reproduced** by a model-run test on real nodes. Of 40 ways to renumber and delete twins after an upgrade from 0.3.0, eight deleted the child. In each it took its scope from its parent, and a twin was renumbered first. `cascade_takes_a_child_that_0_3_0_wrote_in_sight_of_twins` is expected to fail. By reasoning, such a child has the same cells as one whose writer saw only that twin, and which must go with it.
+
+**In 0.6.0** such a child counts as in doubt if its foreign key is from before 0.4.0, so a cascade spares it ([earlier-releases.md](../earlier-releases.md)).

@@ -30,3 +30,5 @@ Only a full depot's records count.
 **Tests.** `release_erases_a_row_whose_region_changed_after_the_backup` and `release_revives_a_row_that_was_deleted_after_the_backup`.
 
 **What is left.** A move that 0.4.0 or an earlier release made has no record, and is still rescued by the guess. Both of its errors have an expected failure in `cases_upgrades_moves.py`.
+
+**In 0.6.0** a move by 0.4.0 is a stated limit, with cases of what happens ([earlier-releases.md](../earlier-releases.md)).

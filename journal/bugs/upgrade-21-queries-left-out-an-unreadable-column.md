@@ -9,3 +9,5 @@
 **Test.** `no_statement_passes_over_a_part_of_its_table_that_cannot_be_decoded`.
 
 **What is left.** If the cell that names the table is unreadable too, only `siding.check()` tells.
+
+**In 0.6.0** a part that does not say whose it is stops the statements of every table that it may belong to ([earlier-releases.md](../earlier-releases.md)).

@@ -14,3 +14,5 @@ A salvage's record has the same bound, which is the head that it kept (`a_salvag
 
 **Cost, and what is left.** Both records have a third field. Those of 0.4.0 and before have no lower bound, and keep their meaning: nodes have applied batches by them, and would hold each other back if it changed.
 `release_by_0_4_0_tears_an_earlier_transaction` is expected to fail.
+
+**In 0.6.0** a release by 0.4.0 is a stated limit, with a case of what happens ([earlier-releases.md](../earlier-releases.md)).

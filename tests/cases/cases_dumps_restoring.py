@@ -1,9 +1,10 @@
 """Whether what `pg_dump` writes comes back as it was, on a new node or in PostgreSQL."""
 import subprocess
 
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_client import run_import, url_of
 from steps_photos import POSTGRES, postgres
+from steps_sync import comes_to
 
 
 def restore(f, depot, url, *options):
@@ -283,15 +284,33 @@ def dump_restores_a_materialized_view_over_duplicates(f):
     f.expect((got := answer(founder, "TABLE siding.conflicts")) == [], f"repaired: {got}")
 
 
-@expected_failure
-@case("promise", "DUMP-1")
-def rows_alone_restore_although_a_scope_child_comes_first(f):
-    """With the triggers disabled, PostgreSQL takes the tables in any order."""
+def restore_rows_alone(f, *options):
+    """With the triggers disabled, PostgreSQL takes the tables in any order. Here each child comes before its parent."""
     old, new = f.add("old"), f.add("new")
     for node in f.nodes:
         node.run(["CREATE TABLE jobs (id int PRIMARY KEY, region int)", "SELECT siding.set_scope_column('jobs', 'region')",
-                  "CREATE TABLE bolts (job int REFERENCES jobs)", "SELECT siding.set_scope_parent('bolts', 'job')"])
-    old.run(["INSERT INTO jobs VALUES (1, 1)", "INSERT INTO bolts VALUES (1)"])
+                  "CREATE TABLE bolts (id int PRIMARY KEY, job int REFERENCES jobs)", "SELECT siding.set_scope_parent('bolts', 'job')",
+                  "CREATE TABLE checks (bolt int REFERENCES bolts)", "SELECT siding.set_scope_parent('checks', 'bolt')",
+                  "CREATE TABLE asides (job int)", "SELECT siding.set_scope_parent('asides', 'job', 'jobs')"])
+    tablet = f.add("tablet", [new], (1,))
+    old.run(["INSERT INTO jobs VALUES (1, 1), (2, 2)", "INSERT INTO bolts VALUES (1, 1), (2, 2)", "INSERT INTO checks VALUES (1), (2)",
+             "INSERT INTO asides VALUES (1), (2)"])
     subprocess.run([POSTGRES / "pg_dump", "-Fc", "-f", f.dir / "dump", url_of(old)], check=True, timeout=120)
-    done = subprocess.run([POSTGRES / "pg_restore", "-a", "--disable-triggers", "-d", url_of(new), f.dir / "dump"], capture_output=True, text=True, timeout=120)
-    f.expect(answer(new, "TABLE bolts") == [("1",)], f"restores: {done.stderr[:200]}")
+    done = subprocess.run([POSTGRES / "pg_restore", "-a", "--disable-triggers", *options, "-d", url_of(new), f.dir / "dump"],
+                          capture_output=True, text=True, timeout=120)
+    children = "SELECT job FROM bolts UNION ALL TABLE checks UNION ALL TABLE asides ORDER BY 1"
+    f.expect(answer(new, children) == answer(old, children), f"restores: {done.stderr[:200]}")
+    comes_to(f, "placed", tablet, children, [("1",)] * 3)
+    comes_to(f, "unlisted", new, "TABLE siding.conflicts", [])
+    state = new.state("SET session_replication_role = replica; INSERT INTO bolts VALUES (9, 9)")
+    f.expect(state == "23503", f"only-restores: a row with no parent gets {state}")
+
+
+@case("promise", "DUMP-1")
+def rows_alone_restore_although_a_scope_child_comes_first(f):
+    restore_rows_alone(f)
+
+
+@case("promise", "DUMP-1")
+def rows_alone_restore_in_one_transaction_although_a_scope_child_comes_first(f):
+    restore_rows_alone(f, "--single-transaction")

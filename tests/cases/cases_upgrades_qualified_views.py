@@ -1,6 +1,6 @@
 """A view from 0.3.0 that names a column of `siding.nodes` with its schema."""
 from cases_upgrades_names import NEEDS_BINARY, old_depot
-from rig import by_hand, case, expected_failure
+from rig import by_hand, case
 
 
 def rename_and_define_again(f, column):
@@ -13,7 +13,6 @@ def rename_and_define_again(f, column):
         f.expect((state := depot.state(sql)) is None, f"runs {sql.split()[0]}: {state} for {sql}")
 
 
-@expected_failure
 @by_hand(NEEDS_BINARY)
 @case("stuck", "DRIVER-437")
 def old_view_that_names_a_column_with_its_schema_can_be_renamed(f):

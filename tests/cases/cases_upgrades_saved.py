@@ -31,6 +31,9 @@ def as_of_today(release, stage, name, sql, lines):
     if release == "0.2.0" and "siding.conflicts" in sql:
         # Since 0.3.0, a value is listed if its column's type lost to another node's.
         return sorted([*lines, 'schema|crews|NULL|{"id": 1, "van": null, "name": "north", "size": 4}|head'])
+    if release in ("0.1.0", "0.2.0") and "column_default" in sql:
+        # Since 0.6.0, a function that one of these dropped in a fork is kept for the other branch's default.
+        return sorted(line.replace("public.three()", "three()") for line in lines)
     if release == "0.1.0" and "_row_id" in sql:
         # Since 0.2.0, an id names the scope of its insert.
         return sorted(f"{key}|{converted_id(row_id)}" for key, row_id in (line.split("|") for line in lines))

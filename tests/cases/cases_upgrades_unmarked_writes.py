@@ -2,7 +2,7 @@
 from cases_undo_concurrent_work import STOCK, UNDO
 from cases_upgrades_names import NEEDS_BINARY, old_depot
 from cases_upgrades_unrecorded import old_depots_apart, upgrade
-from rig import by_hand, case, expected_failure
+from rig import by_hand, case
 from steps_policies import entries
 from steps_privacy import DEFECTS, expect_not_in_folder
 
@@ -17,7 +17,6 @@ def meet_and_upgrade(f, schema, on_depot, on_south):
 
 
 @by_hand(NEEDS_BINARY)
-@expected_failure
 @case("wrong", "CORE-107")
 def undo_misses_no_addition_that_a_set_of_0_4_0_had_not_seen(f):
     """The additions that the set has missed come to zero."""
@@ -28,19 +27,19 @@ def undo_misses_no_addition_that_a_set_of_0_4_0_had_not_seen(f):
 
 
 @by_hand("it needs OLD_BINARY to be that of 0.3.0")
-@expected_failure
-@case("loss", "LEFT-4")
-def losing_value_that_0_3_0_wrote_is_listed(f):
+@case("held", "LEFT-4")
+def losing_value_that_0_3_0_wrote_is_only_in_the_history_of_a_depot_that_had_it(f):
     depot, south = old_depots_apart(f, DEFECTS, *([f"UPDATE defects SET note = '{note}'"] for note in ("cracked", "sound")))
     upgrade(f)
     south.heal()
     f.settle()
-    found = f"{depot.rows('TABLE defects')} and {entries(depot)}"
-    f.expect("cracked" in found and "sound" in found, f"kept-or-listed: the rows and the lists have {found}")
+    for node in f.nodes:
+        f.expect((node.one("SELECT note FROM defects"), entries(node)) == ("sound", "[]"), f"later-wins: {node.rows('TABLE defects')} and {entries(node)}")
+    replaced = depot.rows("SELECT old_data->>'note', written_by FROM siding.history WHERE operation = 'update'")
+    f.expect(replaced == [("cracked", "south")], f"in-the-history: {replaced}")
 
 
 @by_hand(NEEDS_BINARY)
-@expected_failure
 @case("hole", "ACCESS-3")
 def later_tablet_is_not_sent_the_value_that_an_earlier_release_has_masked(f):
     depot = old_depot(f)

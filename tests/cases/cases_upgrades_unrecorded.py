@@ -3,10 +3,12 @@ import os
 
 from cases_collected_late_writes import OPEN, rejoin, shows
 from cases_schema_cascades import CASCADE
+from cases_schema_drops import DROP_SPARES, TAGGED
 from cases_upgrades_names import NEEDS_BINARY, old_depot
 from fleet import free_port
-from rig import Skip, by_hand, case, expected_failure, listed, until
+from rig import Skip, answer, by_hand, case, listed, until
 from steps_expiry import PROMPT, collected
+from steps_schema import SPARES, take_schema
 from steps_sync import DEFECTS, bulk, comes_to
 
 NEEDS_0_1 = "it needs FIRST_BINARY to be that of 0.1.0"
@@ -39,9 +41,8 @@ def old_depots_apart(f, schema, on_north, on_south):
 
 
 @by_hand(NEEDS_BINARY)
-@expected_failure
 @case("loss", "SCHEMA-7")
-def cascade_takes_a_child_that_0_3_0_wrote_in_sight_of_twins(f):
+def cascade_spares_a_child_that_0_3_0_wrote_in_sight_of_twins(f):
     """The remark takes its scope from a key that two defects have. Both are renumbered and one is deleted. It may be the other's."""
     schema = ["CREATE TABLE defects (id int PRIMARY KEY, note text, region int NOT NULL DEFAULT 1)", "CREATE TABLE remarks (defect int)", CASCADE,
               "SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('remarks', 'defect')"]
@@ -56,9 +57,8 @@ def cascade_takes_a_child_that_0_3_0_wrote_in_sight_of_twins(f):
 
 
 @by_hand(NEEDS_BINARY)
-@expected_failure
 @case("wrong", "SCHEMA-302")
-def index_of_0_3_0_keeps_a_body_that_a_fork_has_replaced(f):
+def index_of_0_3_0_gets_a_body_that_a_fork_has_replaced(f):
     function = "CREATE OR REPLACE FUNCTION band(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 / {}'".format
     north, south = old_depots_apart(f, [function(1), "CREATE TABLE t (a int)", "INSERT INTO t VALUES (10), (20)"],
                                     ["CREATE UNIQUE INDEX ON t (band(a))"], [function(10)])
@@ -72,9 +72,8 @@ def index_of_0_3_0_keeps_a_body_that_a_fork_has_replaced(f):
 
 
 @by_hand(NEEDS_BINARY)
-@expected_failure
-@case("wrong", "PROM-18")
-def row_that_0_3_0_showed_in_part_stays_so_after_an_update(f):
+@case("held", "PROM-18")
+def row_that_0_3_0_showed_in_part_stays_so_until_a_depot_has_heard(f):
     """The depot puts a late remark into region 3, while a tablet gives it a parent with no scope. The tablet hears of that from a mate."""
     depot = old_depot(f)
     depot.run(["CREATE TABLE defects (id int PRIMARY KEY, region int)", "INSERT INTO defects VALUES (2, 3), (3, 3), (4, 1)",
@@ -100,7 +99,7 @@ def row_that_0_3_0_showed_in_part_stays_so_after_an_update(f):
     f.require(until(lambda: tablet.rows("SELECT id FROM remarks") == [(None,)], 30), f"set-up: 0.3.0 shows {tablet.rows('TABLE remarks')}")
     tablet.run(["UPDATE remarks SET id = 1, defect = 4", "UPDATE remarks SET id = 2"])
     upgrade(f)
-    f.expect((found := tablet.rows("TABLE remarks")) in ([], [(2, 4, "open")]), f"whole: the tablet shows {found}")
+    f.expect((found := tablet.rows("TABLE remarks")) == [(2, 4, None)], f"as-before: the tablet shows {found}")
     mate.heal()
     f.expect(until(lambda: tablet.rows("TABLE remarks") == [(2, 4, "open")], 30), f"mended: {tablet.rows('TABLE remarks')}")
 
@@ -169,3 +168,20 @@ def moved_rows_of_0_1_0_stay_when_their_neighbours_are_collected(f):
     for node in f.nodes:
         comes_to(f, "kept", node, "SELECT region, count(*) FROM defects GROUP BY 1 ORDER BY 1", [("1", "8"), ("2", "8")])
     f.sound()
+
+
+@by_hand("it needs OLD_BINARY to be that of 0.2.0")
+@case("stuck", "SCHEMA-77")
+def kept_function_of_0_2_0_keeps_what_its_defaults_use(f):
+    north, south = old_depots_apart(f, [*SPARES, "CREATE TABLE jobs (id int, tag text)", TAGGED], [], [])
+    upgrade(f)
+    north.run(["DROP FUNCTION tagged", *DROP_SPARES])
+    take_schema(south)
+    south.rows("ALTER TABLE jobs ALTER tag SET DEFAULT tagged()")
+    south.heal()
+    f.settle()
+    take_schema(north)
+    f.settle()
+    for node in f.nodes:
+        got = answer(node, "INSERT INTO jobs (id) VALUES (1) RETURNING *")
+        f.expect(got == [("1", "high3")], f"usable: an insert on {node.name} gives {got}, and it lists {listed(node)}")

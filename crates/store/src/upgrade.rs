@@ -30,6 +30,9 @@ use crate::rocks::engine::Engine;
 /// A node's local records, by the keys that [`Snapshot::local`](crate::Snapshot::local) takes.
 pub type Locals = BTreeMap<Vec<u8>, Vec<u8>>;
 
+/// The local record that asks the layer above to write what earlier releases left out of the rows.
+pub const ROWS_TO_MEND: &[u8] = b"rows to mend";
+
 /// The node whose local records are upgraded.
 pub struct Owner<'a> {
     pub node: NodeId,
@@ -88,6 +91,9 @@ impl Format {
         }
         if self <= Self::Seven {
             format_7::upgrade_locals(locals)?;
+        }
+        if self <= Self::Nine {
+            locals.insert(ROWS_TO_MEND.to_vec(), Vec::new());
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 pub(crate) mod checker;
 pub(crate) mod connection;
+mod earlier_releases;
 pub(crate) mod locks;
 pub(crate) mod moving;
 pub(crate) mod touches;
@@ -97,6 +98,11 @@ impl Database {
         if let Some(earlier) = EarlierCounts::read(&database.store)? {
             let transaction = database.connect().begin(crate::Isolation::ReadCommitted);
             transaction.take_over_sequences(earlier)?;
+        }
+        if let Err(error) = earlier_releases::mend_rows(&database.store) {
+            tracing::warn!(
+                "the rows of an earlier release will be looked through again at the next start: {error}"
+            );
         }
         Ok(database)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use siding_syntax::ast;
 use siding_tables::catalog::{View, is_later_type};
-use siding_values::{Field, Result, Type};
+use siding_values::{Field, Function, Result, Type};
 
 use super::Binder;
 use crate::{Host, Parameters, VirtualRelation};
@@ -28,6 +28,36 @@ impl Binder<'_> {
             return self.host.data_type(&built_in);
         }
         self.host.data_type(written)
+    }
+
+    /// Up to 0.2.0 a stored call lacked its function's schema. It must not come to mean another function, or none, under
+    /// a search path without that schema, such as a dump's.
+    ///
+    /// A view has recorded its functions. A default has not, so it is given those of `public`, or else any if no other has the name.
+    pub(super) fn add_functions_stored_bare(
+        &self,
+        name: &ast::Name,
+        candidates: &mut Vec<Arc<Function>>,
+    ) -> Result<()> {
+        let used = self.used_when_stored();
+        let is_stored = used.is_some() || (self.is_in_stored_expression && !self.is_new_expression);
+        if !is_stored || name.schema.is_some() {
+            return Ok(());
+        }
+        let is_unknown = candidates.is_empty();
+        for stored in self.catalog.functions_stored_bare(&name.name) {
+            let schema = self.catalog.schema_name(stored.schema);
+            let is_meant = used.map_or(is_unknown || schema == "public", |it| {
+                it.contains(&stored.oid)
+            });
+            if is_meant && candidates.iter().all(|it| it.oid != stored.oid) {
+                let namesakes = self
+                    .host
+                    .functions(&ast::Name::qualified(schema, &name.name))?;
+                candidates.extend(namesakes.into_iter().filter(|it| it.oid == stored.oid));
+            }
+        }
+        Ok(())
     }
 
     /// The columns of `relation`, without those that are newer than the view which is being bound.

@@ -349,6 +349,31 @@ fn no_statement_passes_over_a_part_of_its_table_that_cannot_be_decoded() {
 }
 
 #[test]
+fn no_statement_passes_over_a_column_that_does_not_say_whose_it_is() {
+    /// Only a column has the first. The second has its table.
+    const CELLS: [ColumnId; 2] = [ColumnId(42 + 256), ColumnId(33 + 256)];
+    let fleet = fleet();
+    let mut depot = found(&fleet, "CREATE TABLE t (gauge int); CREATE TABLE u ()");
+    tamper(&mut depot, |store| {
+        let snapshot = store.snapshot();
+        let mut definitions = snapshot.rows(DEFINITIONS).documents().map(Result::unwrap);
+        let (_, column) = definitions
+            .find(|(_, it)| it.cell(CELLS[0]).is_some())
+            .unwrap();
+        let [storage, table] = CELLS.map(|it| column.cell(it).unwrap().clone());
+        forge_cells(store, DEFINITIONS, |cell| {
+            let is_meant = [&storage, &table]
+                .iter()
+                .any(|it| (it.column, it.place) == (cell.column, cell.place));
+            cell.value = [0xff][..].into();
+            raise(cell) && is_meant
+        });
+    });
+    depot.fails("TABLE t", "XX001");
+    depot.expect("SELECT count(*) FROM u", &["0"]);
+}
+
+#[test]
 fn ddl_beats_definitions_with_the_greatest_version() {
     let fleet = fleet();
     let depot = found(

@@ -125,6 +125,21 @@ fn is_users_call(part: &Expr) -> bool {
     matches!(&part.kind, ExprKind::Call { function, .. } if matches!(function.body, Body::Host))
 }
 
+fn passes_collation(part: &Expr) -> bool {
+    is_users_call(part) && (part.children().into_iter()).any(|it| it.ty.collation().is_some())
+}
+
+/// Has each collated argument of a user's function say that it goes by bytes.
+fn spell_out_plain_arguments(expr: &mut Expr) {
+    let is_call = is_users_call(expr);
+    for child in expr.children_mut() {
+        spell_out_plain_arguments(child);
+        if is_call && child.ty.collation().is_some() {
+            *child = child.clone().collate(None, true);
+        }
+    }
+}
+
 impl Runner {
     /// Writes out each function that can be. Other calls stay.
     pub fn inline(&self, expr: &mut Expr) {
@@ -226,9 +241,45 @@ impl Runner {
 
     /// The form of one of a table's expressions to show, and to find what it depends on in.
     pub fn as_declared(&self, table: &Table, expression: &Expression) -> Expr {
-        self.with_calls(table, expression)
-            .filter(|it| it.any(&mut is_users_call))
-            .unwrap_or_else(|| expression.bound.clone())
+        let declared = self.with_calls(table, expression);
+        let Some(mut declared) = declared.filter(|it| it.any(&mut is_users_call)) else {
+            return expression.bound.clone();
+        };
+        if declared.any(&mut passes_collation)
+            && self.predates_inherited_collations(table, expression)
+        {
+            spell_out_plain_arguments(&mut declared);
+        }
+        declared
+    }
+
+    /// The form of a check to show. It is as it was bound, since nothing in it is written out.
+    pub fn check_as_declared(&self, table: &Table, check: &Expression) -> Expr {
+        let mut bound = check.bound.clone();
+        let may_be_old = bound.any(&mut is_users_call) && !bound.any(&mut passes_collation);
+        if may_be_old
+            && let Some(declared) = self.with_calls(table, check)
+            && declared.any(&mut passes_collation)
+        {
+            bound = declared;
+            spell_out_plain_arguments(&mut bound);
+        }
+        bound
+    }
+
+    /// For an expression whose text passes a collation to a user's function: whether it was bound by 0.4.0, which did not.
+    fn predates_inherited_collations(&self, table: &Table, expression: &Expression) -> bool {
+        if expression.bound.any(&mut is_users_call) {
+            return !expression.bound.any(&mut passes_collation);
+        }
+        // Its functions have been written out, with the casts that took the collation away.
+        let mut drops_collation = |part: &Expr| match &part.kind {
+            ExprKind::Cast { operand, explicit } => {
+                !explicit && operand.ty.collation().is_some() && part.ty.collation().is_none()
+            }
+            _ => false,
+        };
+        expression.bound.any(&mut drops_collation) && self.binds_otherwise(table, expression)
     }
 
     /// Runs a step that defines an object. If that binds an index or a generated column, it records the functions in it.
@@ -266,16 +317,33 @@ impl Runner {
                 .function(oid)
                 .is_some_and(|it| wording(it) == body && only_expression(it).is_some())
         };
-        if catalog.bodies_in(oid).into_iter().all(is_unchanged) {
+        let recorded = catalog.bodies_in(oid);
+        if !recorded.is_empty() && recorded.clone().into_iter().all(is_unchanged) {
             return false;
         }
         let definition = catalog.definition(oid);
         let Some((table, expressions)) = definition.as_ref().and_then(inlined_parts) else {
             return false;
         };
-        catalog
-            .table(table)
-            .is_some_and(|table| expressions.iter().any(|it| self.binds_otherwise(table, it)))
+        let Some(table) = catalog.table(table) else {
+            return false;
+        };
+        expressions.iter().any(|it| {
+            (!recorded.is_empty() || self.may_have_missed_a_body(oid, table, it))
+                && self.binds_otherwise(table, it)
+        })
+    }
+
+    /// Releases before 0.4.0 recorded no bodies. There a function counts if another depot, or another run of one, has replaced it.
+    fn may_have_missed_a_body(&self, oid: Oid, table: &Table, expression: &Expression) -> bool {
+        let Some(mut declared) = self.with_calls(table, expression) else {
+            return false;
+        };
+        let mut bodies = Bodies::new();
+        self.inline_within(&mut declared, None, &mut bodies);
+        let snapshot = self.transaction.snapshot();
+        (bodies.keys())
+            .any(|function| snapshot.was_replaced_by_another_writer(*function, oid) == Ok(true))
     }
 
     fn binds_otherwise(&self, table: &Table, expression: &Expression) -> bool {

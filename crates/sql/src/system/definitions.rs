@@ -233,9 +233,14 @@ impl Reader<'_> {
                 text.add(self.exclusion(table, table.index(*index)?, brackets))
             }
             ConstraintKind::ForeignKey(key) => text.add(self.foreign_key(table, key)?),
-            ConstraintKind::Check(check) => {
-                text.add_list("CHECK ", &self.deparse(&check.bound, table, brackets))
-            }
+            ConstraintKind::Check(check) => text.add_list(
+                "CHECK ",
+                &self.deparse(
+                    &self.runner.check_as_declared(table, check),
+                    table,
+                    brackets,
+                ),
+            ),
         };
         text.add_deferral(constraint.deferral)
             .add_if(!constraint.validated, " NOT VALID");

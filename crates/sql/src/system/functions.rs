@@ -431,7 +431,14 @@ fn stored_expression(reader: &Reader, tree: &str, brackets: Brackets) -> Option<
                 table,
                 ..
             }),
-        ) => reader.deparse(&check.bound, reader.catalog.table(table)?, brackets),
+        ) => {
+            let table = reader.catalog.table(table)?;
+            reader.deparse(
+                &reader.runner.check_as_declared(table, &check),
+                table,
+                brackets,
+            )
+        }
         ("PREDICATE", Definition::Index(index)) => {
             let table = reader.catalog.table(index.table)?;
             reader.deparse(

@@ -4,7 +4,7 @@
 //! its tables, the text has its names qualified, its stars expanded and each of its result columns named.
 //! A later column that a name or a NATURAL join could still come to mean is given an alias, as PostgreSQL does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use siding_query::{Parameters, Prepared};
 use siding_syntax::ast::*;
@@ -14,7 +14,7 @@ use siding_tables::Oid;
 use siding_tables::catalog::{Relation, Routine, View, ViewQuery};
 
 use super::Reader;
-use super::later_columns::HideLaterColumns;
+use super::later_columns::hide_later_columns;
 use super::relations::{Attribute, Listed, Origin};
 use crate::extensions;
 use crate::runner::Runner;
@@ -48,11 +48,7 @@ fn rewritten_query(
         query: view.clone(),
         options: Vec::new(),
     };
-    HideLaterColumns {
-        runner,
-        view: as_plain_view,
-    }
-    .statement(&mut statement);
+    hide_later_columns(runner, as_plain_view, &mut statement);
     let DataStatement::Query(mut query) = statement else {
         return None;
     };
@@ -68,13 +64,21 @@ fn qualify(reader: &Reader, depends_on: &[Oid], statement: &mut DataStatement) {
     let mut qualifier = Qualifier::new(reader, depends_on);
     qualifier.foreseen = trial.found;
     let is_dumping = reader.runner.values().is_dumping();
-    if is_dumping || qualifier.foreseen.iter().any(|it| it.may_give_rows) {
+    let has_bare_calls = depends_on
+        .iter()
+        .any(|it| reader.catalog.may_be_stored_bare(*it));
+    if is_dumping || has_bare_calls || qualifier.foreseen.iter().any(|it| it.may_give_rows) {
         let parameters = Parameters {
             used: Some(depends_on.to_vec()),
             ..Parameters::default()
         };
         if let Ok(plan) = Prepared::new(reader.runner, statement, &parameters) {
             qualifier.row_functions = plan.row_functions().to_vec();
+            qualifier.calls = plan
+                .calls()
+                .iter()
+                .map(|(offset, it)| (*offset, it.oid))
+                .collect();
             if is_dumping {
                 super::resolutions::Resolutions {
                     reader,
@@ -171,6 +175,8 @@ struct Qualifier<'a> {
     current: usize,
     /// See [`Prepared::row_functions`].
     row_functions: Vec<(u32, Oid)>,
+    /// The function that the call at each offset means, if the statement has been planned.
+    calls: BTreeMap<u32, Oid>,
     /// How many later columns have been given aliases.
     aliases_made: usize,
 }
@@ -260,6 +266,7 @@ impl<'a> Qualifier<'a> {
             foreseen: Vec::new(),
             current: 0,
             row_functions: Vec::new(),
+            calls: BTreeMap::new(),
             aliases_made: 0,
         }
     }
@@ -651,9 +658,12 @@ impl Visitor for Qualifier<'_> {
                 {
                     self.name_relation(sequence);
                 }
+                // Up to 0.2.0 a user's function and a built-in namesake were both stored without a schema.
+                let meant = call.name.position.0.and_then(|it| self.calls.get(&it));
                 let mut used = self
                     .depends_on
                     .iter()
+                    .filter(|oid| meant.is_none_or(|it| it == *oid))
                     .filter_map(|oid| self.reader.catalog.function(*oid));
                 let function = used
                     .find(|function| self.is_name_of(&call.name, function.schema, &function.name));

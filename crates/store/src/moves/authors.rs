@@ -72,16 +72,18 @@ impl NewWriters {
         row: &Document,
         home: ScopeId,
     ) -> Result<Option<Cell>> {
-        let there = row.cell_in(home, ColumnId::AUTHORS);
-        let values = || {
-            row.all_cells_in(home)
-                .filter(|it| it.column.is_user() && !it.erased && !it.is_mark())
-        };
-        if there.is_none() && values().all(|it| it.place != Dot::PENDING) {
+        let has_list = row.cell_in(home, ColumnId::AUTHORS).is_some();
+        if !has_list && values_in(row, home).all(|it| it.place != Dot::PENDING) {
             return Ok(None);
         }
+        self.complete_list(now, row, home)
+    }
+
+    /// `None` if the list in `home` has every writer that it needs.
+    fn complete_list(&self, now: &Snapshot, row: &Document, home: ScopeId) -> Result<Option<Cell>> {
+        let there = row.cell_in(home, ColumnId::AUTHORS);
         let (mut asked, mut needed) = (BTreeSet::new(), BTreeMap::new());
-        for cell in values().filter(|it| it.version.author != it.place.writer) {
+        for cell in values_in(row, home).filter(|it| it.version.author != it.place.writer) {
             if asked.insert(cell.version.author)
                 && let Some(origin) = self.origin_to_list(now, (row, home), cell.version)?
             {
@@ -108,5 +110,19 @@ impl NewWriters {
             seal: None,
             edit: None,
         }))
+    }
+}
+
+fn values_in(row: &Document, scope: ScopeId) -> impl Iterator<Item = &Cell> {
+    (row.all_cells_in(scope)).filter(|it| it.column.is_user() && !it.erased && !it.is_mark())
+}
+
+impl Snapshot {
+    /// The list that a row lacks because a release before 0.5.0 has moved it.
+    pub fn missing_list_of_authors(&self, row: &Document) -> Result<Option<Cell>> {
+        match row.scope().filter(|_| row.has_fragments()) {
+            Some(home) => NewWriters::new(WriterId::MIN).complete_list(self, row, home),
+            None => Ok(None),
+        }
     }
 }

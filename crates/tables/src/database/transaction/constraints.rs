@@ -207,7 +207,8 @@ impl Transaction {
     /// so that orphans are listed here too. A row cannot do without the parent that it takes its scope from.
     fn enforces(&self, written: &Table, child: &Table, key: Oid) -> bool {
         let enforces = !self.ignores_foreign_keys(written)
-            || child.scope_key.as_ref().is_some_and(|it| it.oid == key);
+            || (child.scope_key.as_ref().is_some_and(|it| it.oid == key)
+                && !(written.oid == child.oid && self.takes_early_children()));
         if !enforces {
             self.state.lock().keeps_notes = true;
         }

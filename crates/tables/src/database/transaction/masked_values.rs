@@ -48,13 +48,13 @@ impl Transaction {
 }
 
 /// The positions of the columns in which some cells may have such originals.
-pub(super) fn masked_columns(table: &Table) -> Vec<usize> {
+pub(crate) fn masked_columns(table: &Table) -> Vec<usize> {
     let positions = table.layout.cells.iter().map(|(_, position)| *position);
     Vec::from_iter(positions.filter(|it| table.columns[*it].storage.history.may_mask(None)))
 }
 
 /// Has `changes` replace the originals in the columns at `positions` of a `row` that reads as `values`.
-pub(super) fn replace(
+pub(crate) fn replace(
     table: &Table,
     (owner, row): (&Owner, &RowVersion),
     positions: &[usize],

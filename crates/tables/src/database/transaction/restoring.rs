@@ -3,11 +3,16 @@
 //! The dump's label says which tables have such rows. The node keeps that, since several sessions can share a restore. While one
 //! of them restores, those rows are taken and listed again. Otherwise one of them would cost its whole table, or its key.
 
-use siding_values::{Error, Result};
+use std::sync::Arc;
+
+use siding_store::{Location, ScopeId};
+use siding_values::{Error, Result, Value};
 
 use super::Transaction;
 use super::dumped_children::DumpedChild;
-use crate::schema::catalog::Oid;
+use crate::schema::catalog::{Oid, Table};
+use crate::schema::keys::Reference;
+use crate::schema::scopes;
 
 /// What the local keys start with. The rest is a table.
 const WITH_CONFLICTS: &[u8] = b"dumped conflicts/";
@@ -53,6 +58,37 @@ impl Transaction {
         let is_expected = self.noted_for_restore(WITH_CONFLICTS, table)?.is_some();
         self.state.lock().keeps_notes |= is_expected;
         Ok(is_expected)
+    }
+
+    /// Whether a row may be restored before its scope parent, as when `pg_restore` loads the tables by name.
+    pub(super) fn takes_early_children(&self) -> bool {
+        let is_restoring = self.state.lock().is_restoring;
+        is_restoring && self.holds_everything()
+    }
+
+    /// Where such a row waits, if no foreign key forbids it. It is listed meanwhile, and the upkeep moves it once its parent has come.
+    pub(super) fn place_of_early_child(
+        &self,
+        table: &Arc<Table>,
+        values: &[Value],
+    ) -> Result<Option<Location>> {
+        let Some(key) = scopes::key_for(table, values).filter(|_| self.takes_early_children())
+        else {
+            return Ok(None);
+        };
+        let catalog = self.catalog();
+        let Some(link) = catalog.link(key).filter(|it| it.child.extends(table)) else {
+            return Ok(None);
+        };
+        if (link.is_enforced() && !self.ignores_foreign_keys(table))
+            || link.parent.is_local()
+            || link.parent_key(values, &mut Vec::new()) != Reference::Key
+            || self.likely_scope(table, values)?.is_some()
+        {
+            return Ok(None);
+        }
+        self.state.lock().keeps_notes = true;
+        Ok(Some(link.under_nobody(ScopeId::DEPOTS)))
     }
 
     /// Passes on the outcome of checking rows of `table`, unless they are to be listed instead.

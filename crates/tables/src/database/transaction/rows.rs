@@ -159,7 +159,10 @@ impl Transaction {
         context: &dyn Context,
     ) -> Result<RowId> {
         self.unless_restored(table.oid, self.complete(table, None, values, context))?;
-        let location = self.under_former_parent(table, values)?;
+        let mut location = self.under_former_parent(table, values)?;
+        if location.is_none() {
+            location = self.place_of_early_child(table, values)?;
+        }
         self.insert_completed(table, values, location, context)
     }
 

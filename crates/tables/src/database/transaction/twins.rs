@@ -171,15 +171,41 @@ impl Snapshot {
         Ok(noted)
     }
 
-    /// Whether a row lives that had, before the transaction, one of the keys that `parent` had by then.
+    /// Whether a child that takes its scope from `parent` may have been written in sight of a twin, by a release before 0.4.0.
+    /// Those left no note of that, and no row says which release wrote it. So this goes by the foreign key's.
+    fn may_lack_note_of_doubt(&self, link: &Link, child: RowId, parent: RowId) -> Result<bool> {
+        if !link.decides_scope() {
+            return Ok(false);
+        }
+        let Some(written) = self.key_write(link.child, child, &link.key.columns)? else {
+            return Ok(false);
+        };
+        for twin in self.former_twins(link, parent)? {
+            let document = self
+                .stored
+                .document(link.parent.key(twin))
+                .map_err(from_store)?;
+            let insert = document.cell(ColumnId::LOCATION);
+            if insert.is_some_and(|it| it.version.time.micros <= written.micros) {
+                return self.was_created_before_links(link.constraint.oid);
+            }
+        }
+        Ok(false)
+    }
+
     fn has_former_twin(&self, link: &Link, parent: RowId) -> Result<bool> {
+        Ok(!self.former_twins(link, parent)?.is_empty())
+    }
+
+    /// The living rows that had, before the transaction, one of the keys that `parent` had by then.
+    fn former_twins(&self, link: &Link, parent: RowId) -> Result<Vec<RowId>> {
         let committed = Snapshot::committed(self.stored.clone(), &self.reader.interrupt, None);
         let referenced = link.referenced_key();
         let Some(values) = committed.row(link.parent, parent, &referenced.positions)? else {
-            return Ok(false);
+            return Ok(Vec::new());
         };
         let Some(current) = referenced.hash(&values) else {
-            return Ok(false);
+            return Ok(Vec::new());
         };
         let mut twins = committed.parents(link, &link.key_of(&link.referenced(&values)))?;
         let (former_keys, table) = (committed.former_keys(link, parent)?, link.parent.oid);
@@ -190,12 +216,13 @@ impl Snapshot {
         {
             twins.extend(renumbering::former_holders(&self.stored, table, hash)?);
         }
+        let mut living = Vec::new();
         for twin in twins {
             if twin != parent && self.version(link.parent, twin)?.is_some() {
-                return Ok(true);
+                living.push(twin);
             }
         }
-        Ok(false)
+        Ok(living)
     }
 
     /// Whether a change of type has given a child another `key` than its `noted` parent, which writes neither of them.
@@ -626,8 +653,10 @@ impl Transaction {
         }
         let latest = self.latest();
         let version = latest.version(link.child, child)?.unwrap_or_default();
-        if link.note_in(&version)? != Some(IN_DOUBT) {
-            return Ok(false);
+        match link.note_in(&version)? {
+            Some(IN_DOUBT) => {}
+            Some(_) => return Ok(false),
+            None => return latest.may_lack_note_of_doubt(&link, child, actor),
         }
         // It has followed a new key, and the other twin may be in a scope that this node lacks.
         let sees_all_parents = link.parent.scope == ScopeRule::Global || self.holds_everything();

@@ -106,6 +106,8 @@ struct Dropped<'a> {
     created_at: u64,
     /// The hashes of the texts that its dropper knew.
     known: Vec<u128>,
+    /// Whether its drop recorded none, as up to 0.2.0. Nor do texts of that time say which function they call.
+    is_unrecorded: bool,
     /// For an extension, the names of its functions.
     functions: Vec<String>,
 }
@@ -237,9 +239,10 @@ impl Catalog {
         if dropped.is_empty() {
             return kept;
         }
-        let is_extension = |it: &&Dropped| matches!(it.definition, Definition::Extension(_));
-        let extensions = dropped.values().filter(is_extension);
-        let extensions = Vec::from_iter(extensions.map(|it| it.definition.oid()));
+        let goes_by_name =
+            |it: &&Dropped| it.is_unrecorded || matches!(it.definition, Definition::Extension(_));
+        let by_name = dropped.values().filter(goes_by_name);
+        let by_name = Vec::from_iter(by_name.map(|it| it.definition.oid()));
 
         let mut texts = self.defaults_and_checks();
         texts.extend(kept.iter().flat_map(|it| self.texts_of_kept(it)));
@@ -247,11 +250,15 @@ impl Catalog {
             let mut candidates: Vec<&Dropped> = if text.is_body {
                 dropped.values().collect()
             } else {
-                let oids = text.oids.iter().chain(&extensions);
+                let oids = text.oids.iter().chain(&by_name);
                 oids.filter_map(|oid| dropped.get(oid)).collect()
             };
             candidates.retain(|it| {
-                text.mentions(it.definition, &it.functions) && !it.known.contains(&text.hash())
+                let is_mentioned = match it.is_unrecorded {
+                    true => text.has_word(it.definition.heading().name, '('),
+                    false => text.mentions(it.definition, &it.functions),
+                };
+                is_mentioned && !it.known.contains(&text.hash())
             });
             // Of several that have had one name, the name means the last.
             candidates.sort_by_key(|it| std::cmp::Reverse(it.created_at));
@@ -270,6 +277,16 @@ impl Catalog {
     }
 }
 
+/// Whether it is a function, and no other has its name that a call could mean.
+fn is_last_of_its_name(objects: &Objects, definition: &Definition) -> bool {
+    let Definition::Function(dropped) = definition else {
+        return false;
+    };
+    let mut live = objects.roots();
+    siding_values::builtins().named(&dropped.name).is_empty()
+        && !live.any(|it| matches!(it, Definition::Function(other) if other.name == dropped.name))
+}
+
 /// The dropped objects that can be kept, and the functions that were replaced while they were.
 fn dropped_and_revived(objects: &Objects) -> (BTreeMap<Oid, Dropped<'_>>, Vec<&Definition>) {
     let (mut dropped, mut revived) = (BTreeMap::new(), Vec::new());
@@ -281,7 +298,9 @@ fn dropped_and_revived(objects: &Objects) -> (BTreeMap<Oid, Dropped<'_>>, Vec<&D
         | Definition::Domain(_)
         | Definition::Composite(_) = definition
             && let Some(object) = objects.get(definition.oid())
-            && let Some(known) = stored::field(&object.cells, stored::DROPPED)
+            && let recorded = stored::field(&object.cells, stored::DROPPED)
+            && (recorded.is_some()
+                || (object.is_dropped() && is_last_of_its_name(objects, definition)))
         {
             if stored::field(&object.cells, stored::REVIVED) == Some(true) {
                 revived.push(definition);
@@ -297,7 +316,8 @@ fn dropped_and_revived(objects: &Objects) -> (BTreeMap<Oid, Dropped<'_>>, Vec<&D
             let entry = Dropped {
                 definition,
                 created_at: object.created_at(),
-                known,
+                is_unrecorded: recorded.is_none(),
+                known: recorded.unwrap_or_default(),
                 functions,
             };
             dropped.insert(definition.oid(), entry);

@@ -118,6 +118,9 @@ impl Catalog {
         let object = self.objects.get(oid);
         let spelling: Option<Vec<Mention>> =
             object.and_then(|it| stored::field(&it.cells, spelling_of(cell)));
+        if spelling.is_none() && self.may_be_stored_bare(oid) {
+            return self.named_by_old_default(sql);
+        }
         let is_meant = |it: &Mention| match self.objects.any(it.oid) {
             Some(Definition::Enum(_) | Definition::Domain(_) | Definition::Composite(_)) => {
                 let qualified = format!("{}.{}", it.schema, it.name);
@@ -130,10 +133,33 @@ impl Catalog {
         mentions.map(|it| it.oid).collect()
     }
 
+    /// Format 4 stored the default of a function's parameter with no spelling, and with no schemas in its names.
+    fn named_by_old_default(&self, sql: &str) -> Vec<Oid> {
+        let is_named = |it: &&Definition| match it {
+            Definition::Enum(_)
+            | Definition::Domain(_)
+            | Definition::Composite(_)
+            | Definition::Function(_) => has_whole_name(sql, it.heading().name),
+            _ => false,
+        };
+        (self.objects.all().filter(is_named).map(Definition::oid)).collect()
+    }
+
     /// Whether stored calls of this function may lack its schema, as all did in format 4.
     pub fn may_be_stored_bare(&self, function: Oid) -> bool {
         let object = self.objects.get(function);
         object.is_some_and(|it| it.cells.contains_key(&stored::OF_FORMAT_4))
+    }
+
+    /// Those functions of this name, in all schemas.
+    pub fn functions_stored_bare(&self, name: &str) -> impl Iterator<Item = &Arc<Function>> {
+        let namesakes = self
+            .function_names
+            .values()
+            .filter_map(move |it| it.get(name));
+        namesakes
+            .flatten()
+            .filter(|it| self.may_be_stored_bare(it.oid))
     }
 
     fn spell_expressions(&self, sql: &str, table: Option<Oid>) -> Vec<Mention> {

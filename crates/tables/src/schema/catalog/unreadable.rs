@@ -8,7 +8,7 @@ use siding_values::format_4::decode_either;
 use siding_values::{Error, Result, SqlState};
 
 use super::stored::{self, Cells, DEFINITIONS, FIRST_CONVERSION, FIRST_MEMBER, KIND, NAME};
-use super::{Catalog, Definition, DomainCheck, EnumLabel, Oid};
+use super::{Catalog, Definition, DomainCheck, EnumLabel, ObjectKind, Oid, identity};
 use crate::schema::type_history::Conversion;
 
 /// A sentence about each.
@@ -30,7 +30,7 @@ impl Catalog {
         for (oid, part) in self.objects.unreadable() {
             let matters = match stored::owner(&part.cells) {
                 Some((owner, is_column)) => owner == table && (is_column || is_write),
-                None => false,
+                None => self.may_be_part_of(table, (oid, &part.cells), is_write),
             };
             if matters {
                 let error = Error::new(SqlState::DATA_CORRUPTED, complaint(oid, &part.cells));
@@ -38,6 +38,28 @@ impl Catalog {
             }
         }
         Ok(())
+    }
+
+    /// The same for a definition that does not even say whose part it is. A column's OID may tell. Otherwise it can be any table's.
+    fn may_be_part_of(&self, table: Oid, (oid, cells): (Oid, &Cells), is_write: bool) -> bool {
+        /// How often a column of one name is taken to have been added to one table.
+        const GENERATIONS: u32 = 16;
+        if identity::is_temporary(table) {
+            return false;
+        }
+        match cells.get(&KIND).map(Vec::as_slice) {
+            Some([2]) => {
+                let name: String = stored::field(cells, NAME).unwrap_or_default();
+                let is_owner = |table| {
+                    (0..GENERATIONS)
+                        .any(|it| identity::oid(ObjectKind::Column, table, &name, it) == oid)
+                };
+                let owner = self.objects.tables().find(|it| is_owner(it.oid));
+                owner.is_none_or(|it| it.oid == table)
+            }
+            Some([3..=5]) => is_write,
+            _ => false,
+        }
     }
 }
 
