@@ -54,9 +54,11 @@ class Checker(crossed_check.Checker):
     def undoings(self):
         """An undo writes the kit, its pieces and a receipt. It writes only the receipt if a later delete of the kit has just come."""
         for t in (t for t in self.committed.values() if "undone" in t):
-            is_overtaken = (t["undone"], t["made"]) == ([1, 0], []) and len(self.scrapped[t["of_row"]]) > 1
+            receipts = 0 if "refusal" in t else 1  # An undelete leaves it.
+            self.figures["undos that were refused, and undeleted"] += "refusal" in t
+            is_overtaken = (t["undone"], t["made"]) == ([receipts, 0], []) and len(self.scrapped[t["of_row"]]) > 1
             self.figures["undos that a second delete overtook"] += is_overtaken
-            if not is_overtaken and (t["undone"], len(t["made"])) != ([PIECES + 2, 0], 1):
+            if not is_overtaken and (t["undone"], len(t["made"])) != ([PIECES + 1 + receipts, 0], 1):
                 self.broke("D68", f"{self.name(t['id'])} undid {t['undone']} rows in two calls, and then found the kits {t['made']}")
 
     def strays(self, s, at, receipts):

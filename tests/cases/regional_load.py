@@ -61,7 +61,7 @@ def scrap_kit(t):
 
 
 def undo(t):
-    """Takes back the latest scrapping of a kit, twice."""
+    """Takes back the latest scrapping of a kit, twice. If that cannot be exact, it only puts the rows back."""
     scrapped = t.sql("""SELECT DISTINCT ON (row_id) transaction_id, (old_data ->> 'kit')::bigint, row_id::text FROM siding.history
                         WHERE table_name = 'kits' AND operation = 'delete' AND transaction_id IS NOT NULL ORDER BY row_id, written_at DESC""")
     if not (scrapped := [entry for entry in scrapped if entry[2] not in t.run.undone]):
@@ -69,8 +69,18 @@ def undo(t):
     transaction, kit, row_id = t.rng.choice(scrapped)
     t.run.undone.add(row_id)
     t.event["of_row"] = row_id
-    t.event["undone"] = [t.sql("SELECT siding.undo(%s)", [transaction])[0][0] for _ in range(2)]
+    t.sql("SAVEPOINT exact")
+    try:
+        t.event["undone"] = [t.sql("SELECT siding.undo(%s)", [transaction])[0][0] for _ in range(2)]
+    except psycopg.errors.ObjectNotInPrerequisiteState as error:
+        if "cannot be undone exactly" not in str(error):
+            raise
+        t.sql("ROLLBACK TO exact")
+        t.event["refusal"] = str(error)[:300]
+        t.event["undone"] = [t.sql("SELECT siding.undelete(%s)", [transaction])[0][0] for _ in range(2)]
     t.event["made"] = t.sql(f"{KITS} WHERE kit = {kit}")
+    if "refusal" in t.event:
+        return
     # That has also deleted the scrapping's receipt, which is to stay.
     for table in "receipts", "global_receipts":
         t.sql(f"""INSERT INTO {table} SELECT old.* FROM siding.history, jsonb_populate_record(NULL::{table}, new_data) old
