@@ -92,8 +92,8 @@ def depot_that_was_not_restored_undoes_a_collected_mass_delete(f):
     undo_after_a_backup(f, [bulk(1, 200, first=1000)], NOTED_PURGE, is_restored=False, flags=PROMPT)
 
 
-@case("loss", "TOOLS-206")
-def second_depot_brings_back_the_rest_of_a_tablets_mass_delete(f):
+def purge_behind_a_restored_depot(f):
+    """The second depot has never had 150 of the 350 rows."""
     depot, tablet = f.pair(*DEFECTS, bulk(1, 200))
     second = f.add("second", [depot])
     f.settle()
@@ -103,6 +103,12 @@ def second_depot_brings_back_the_rest_of_a_tablets_mass_delete(f):
     tablet.rows(PURGE)
     f.sync()
     restore(f, second)
+    return depot, tablet, second
+
+
+@case("loss", "TOOLS-206")
+def second_depot_brings_back_the_rest_of_a_tablets_mass_delete(f):
+    depot, tablet, second = purge_behind_a_restored_depot(f)
     undo = f"SELECT siding.undelete('{depot.one('SELECT max(transaction_id) FROM siding.history')}')"
     counts = []
     for node in second, second, depot, depot, second:

@@ -1,9 +1,10 @@
 """What 0.5.0 recorded of its deletes and undos. OLD_BINARY must be 0.5.0's."""
 from cases_undo_listed_work import deliver, two_offline_tablets
+from cases_undo_partial_histories import purge_behind_a_restored_depot
 from cases_upgrades_moves import begin_with_the_old_release
 from rig import by_hand, case
 from steps_policies import SUM, last_id, undelete, undo
-from steps_sync import DEFECTS, back_up, bulk, comes_to, restore
+from steps_sync import comes_to
 
 NEEDS_0_5 = "it needs OLD_BINARY to be that of 0.5.0"
 
@@ -12,16 +13,8 @@ NEEDS_0_5 = "it needs OLD_BINARY to be that of 0.5.0"
 @case("held", "TOOLS-206")
 def undelete_finishes_a_partial_undo_of_0_5_0(f):
     upgrade = begin_with_the_old_release(f)
-    depot, tablet = f.pair(*DEFECTS, bulk(1, 200))
-    second = f.add("second", [depot])
-    f.settle()
-    back_up(f, second)
-    depot.rows(bulk(1, 150, first=1000))
-    f.sync()
-    tablet.rows("DELETE FROM defects")
-    f.sync()
+    depot, tablet, second = purge_behind_a_restored_depot(f)
     mistake = last_id(depot)
-    restore(f, second)
     f.sync()
     f.require(undo(second, mistake), "set-up: the undo was exact")
     f.sync()
