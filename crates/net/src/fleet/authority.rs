@@ -221,7 +221,7 @@ impl Authority {
         let (news, hearsay) = (self.depot_news(), self.hearsay());
         let heard = hearsay.iter().filter_map(|it| match &it.restriction {
             Restriction::Revocation(revocation) => Some(revocation),
-            Restriction::Scopes(_) => None,
+            Restriction::Scopes(_) | Restriction::Wipe(_) => None,
         });
         let mut all = news.revocations.iter().chain(heard);
         (self.credentials.lock().get(&peer))
@@ -270,6 +270,15 @@ impl Authority {
         (future.shut_out.is_none() && is_wider).then_some(granted)
     }
 
+    /// The scopes that a held batch gives to this node, if it is a tablet that loses others by it. It fetches them at once,
+    /// since that batch may be applied only together with them, in place of the lost ones.
+    fn scopes_due(&self, own: &Member) -> Option<ScopeSet> {
+        let foreseen = self.foreseen.lock().clone()?;
+        let loses_any = !foreseen.includes(&self.store.snapshot().shown_scopes());
+        let is_tablet = !own.role().is_depot() && foreseen != ScopeSet::Everything;
+        (is_tablet && loses_any).then_some(foreseen)
+    }
+
     fn narrowed(&self, own: Member) -> Member {
         let holdings = self
             .foreseen
@@ -311,6 +320,9 @@ impl siding_sync::Authority for Authority {
         }
         if *node != self.store.node() {
             rights.read = self.still_readable(&member, rights.read);
+        } else if let Some(due) = self.scopes_due(&member) {
+            rights.read = rights.read.union(&due);
+            rights.write = rights.write.union(&due);
         }
         Some(rights)
     }
@@ -510,6 +522,17 @@ impl siding_sync::Authority for Authority {
         let depot_news = Arc::new(depot_news.unwrap_or_default());
         let earlier = std::mem::replace(&mut *self.depot_news.lock(), depot_news.clone());
         is_news || have_grants_changed || earlier != depot_news
+    }
+
+    fn features(&self) -> siding_store::Result<Arc<[siding_members::Feature]>> {
+        self.membership.features()
+    }
+
+    fn level(&self, node: &NodeId) -> siding_members::Level {
+        if *node == self.store.node() {
+            return siding_members::own_levels().newest;
+        }
+        self.member(*node).map(|it| it.level).unwrap_or_default()
     }
 
     fn review(&self, arriving: &[&Item]) -> Arc<dyn siding_sync::Review> {

@@ -47,6 +47,7 @@ fn rewritten_query(
         name: relation.name.to_owned(),
         query: view.clone(),
         options: Vec::new(),
+        is_partition: false,
     };
     hide_later_columns(runner, as_plain_view, &mut statement);
     let DataStatement::Query(mut query) = statement else {

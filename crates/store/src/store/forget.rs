@@ -15,6 +15,7 @@ use crate::size::Size;
 use crate::store::Store;
 use crate::upgrade::Locals;
 use crate::write::merge::Publisher;
+use crate::write::revisits::hide;
 
 impl Store {
     /// Has queries see these scopes as given up, in one step. Their items, heads and large values stay, to be handed over.
@@ -28,14 +29,8 @@ impl Store {
         let ScopeSet::Only(shown) = basis.shown_scopes() else {
             return Ok(());
         };
-        let mut changes = Changes::new(&self.shared);
-        for &scope in scopes.intersection(&shown) {
-            publisher.staged.plan.hidden.insert(scope);
-            for item in basis.item_keys(scope, Dot::MIN..=Dot::MAX) {
-                changes.add(item?.1, Document::default())?;
-            }
-        }
-        publisher.merge(&changes.into_runs()?, Version::PENDING)?;
+        let runs = hide(&self.shared, &mut publisher.staged, &(scopes & &shown))?;
+        publisher.merge(&runs, Version::PENDING)?;
         publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)
     }
 
