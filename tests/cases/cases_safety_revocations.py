@@ -50,9 +50,10 @@ def successor_with_the_same_name_counts_as_another_depot(f):
     new = f.add("new", [old], start=False)
     new.name = "old"
     new.enrol()
-    is_refused(f, new, "siding backup")
+    revoke = f"SELECT siding.revoke('{old.one('SELECT key FROM siding.nodes WHERE is_local')}')"
+    f.require("siding backup" in (said := answer(new, revoke)), f"refused: {said}")
     back_up(f, new)
-    f.expect((said := answer(new, REVOKE)) == [("",)], f"revokes: {said}")
+    f.expect((said := answer(new, revoke)) == [("",)], f"revokes: {said}")
 
 
 @case("loss", "TOOLS-400")

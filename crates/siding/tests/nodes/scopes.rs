@@ -3,7 +3,8 @@
 use siding_fleet::Node;
 
 use crate::support::{
-    SCOPED_SCHEMA, Sql, assert_identical, assert_sound, enrol, fleet, found, link_to, wait_until,
+    SCOPED_SCHEMA, Sql, assert_identical, assert_sound, back_up_if_awaited, enrol, fleet, found,
+    link_to, wait_until,
 };
 
 const ROWS: &str = "
