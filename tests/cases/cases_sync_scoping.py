@@ -4,7 +4,7 @@ import os
 import psycopg
 from rig import answer, case, connect, errors, listed, until
 from steps_schema import take_schema
-from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, comes_to, founder, leave
+from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, back_up, comes_to, founder, leave
 
 FREEZE = ["SELECT siding.set_scope_column('defects', 'region', freeze => true)", "SELECT siding.set_scope_parent('notes', 'defect', freeze => true)"]
 
@@ -22,8 +22,9 @@ def move_out_of_the_depots_sight(f, depot, lost, last, rules):
 
 
 def take_over_the_roll_call(f, depot):
-    """Every node must answer the new owner of the schema."""
+    """Every node must answer the new owner of the schema. That asks them at its first attempt to move, which a backup sets off."""
     take_schema(depot)
+    back_up(f, depot)
     f.settle()
     f.require(comes_to(f, "set-up", depot, "SELECT value FROM siding.rules WHERE rule = 'awaits'", []), "set-up: no roll call")
 

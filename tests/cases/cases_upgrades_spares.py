@@ -21,9 +21,9 @@ SCHEMA = [
     "ALTER TABLE defects ADD qty int NOT NULL DEFAULT 0, ADD crew text, ADD plan text",
     "SELECT siding.set_merge('defects', 'qty', 'sum')",
     "SELECT siding.set_merge('defects', 'crew', 'together'), siding.set_merge('defects', 'plan', 'together')",
-    "INSERT INTO defects SELECT id, 3, 'open', 100, 'open', 'none' FROM generate_series(1, 4) id",
+    "INSERT INTO defects SELECT id, 3, 'open', 100, 'open', 'none' FROM generate_series(2, 5) id",
 ]
-ADDED_TO, NOTED, LARGE_PLAN, SMALL_PLAN, INSERTED = 1, 2, 3, 4, 5
+ADDED_TO, NOTED, LARGE_PLAN, SMALL_PLAN, INSERTED = 2, 3, 4, 5, 6
 LATE = f"""UPDATE defects SET qty = qty - 20 WHERE id = {ADDED_TO};
            UPDATE defects SET note = 'late' WHERE id = {NOTED};
            UPDATE defects SET crew = 'late', plan = repeat('x', 50000) WHERE id = {LARGE_PLAN};
@@ -36,7 +36,7 @@ LATE = f"""UPDATE defects SET qty = qty - 20 WHERE id = {ADDED_TO};
 def save_spares(f):
     if "SAVE_TO" not in os.environ:
         raise Skip("SAVE_TO is not set")
-    depot, tablet = f.pair(*SCHEMA)
+    depot, tablet = f.pair(*SCHEMA, scopes=(2,))
     lose_the_move(f, depot, tablet, LATE)
     with tarfile.open(os.environ["SAVE_TO"], "w:xz") as archive:
         for node in depot, tablet:
@@ -49,7 +49,7 @@ def save_spares(f):
 def upgraded(f):
     """The two nodes, of which the depot holds the tablet's batch back."""
     depot = f.add("depot", start=False)
-    tablet = f.add("tablet", [depot], (1,), start=False)
+    tablet = f.add("tablet", [depot], (2,), start=False)
     with tarfile.open(SAVED) as archive:
         archive.extractall(f.dir)
         depot.env = tablet.env = skewed(round(archive.getmember("depot").mtime + 3600 - time.time()))
@@ -144,32 +144,32 @@ def newcomer_is_there_at_the_release(f, scopes):
     newcomer = add_newcomer(f, depot, tablet, scopes)
     f.require(not files_with(newcomer, SECRET), "set-up: the newcomer has the value before the release")
     depot.rows("SELECT siding.release('tablet')")
-    if 1 in scopes:
+    if 2 in scopes:
         f.sync()
-        depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '99'])")
+        depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2', '99'])")
     reaches(f, depot, f"SELECT crew FROM defects WHERE id = {INSERTED}", [(SECRET,)])
     expect_not_in_folder(f, depot, newcomer)
 
 
 @case("hole", "CORE-251")
 def returned_spare_reaches_a_tablet_of_another_region(f):
-    """A tablet of region 1 returns a row of region 3. One of regions 1 and 2, which joined after the move, must not be sent it."""
+    """A tablet of region 2 returns a row of region 3. One of regions 1 and 2, which joined after the move, must not be sent it."""
     newcomer_is_there_at_the_release(f, (1, 2))
 
 
 @case("held")
 def control_newcomer_shares_no_scope_with_the_author(f):
-    newcomer_is_there_at_the_release(f, (2,))
+    newcomer_is_there_at_the_release(f, (1,))
 
 
 @case("loss", "PROM-14")
 def returned_row_does_not_go_by_a_mate_that_never_had_it(f):
     """The mate joins after the rule. The row waits until its author has a scope of its own."""
     depot, tablet = upgraded(f)
-    add_newcomer(f, depot, tablet, (1,))
+    add_newcomer(f, depot, tablet, (2,))
     depot.rows("SELECT siding.release('tablet')")
     f.sync(seconds=30)
     inserted = f"SELECT 1 FROM defects WHERE id = {INSERTED}"
     f.expect(not until(lambda: depot.rows(inserted), 5), "private: the row has gone through the mate's scope")
-    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '99'])")
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2', '99'])")
     f.expect(until(lambda: depot.rows(inserted), 60), "kept: the late row is gone")
