@@ -64,7 +64,7 @@ enum Command {
     /// Tablets and TCP flows share one bottleneck.
     Fairness(Scenario<bench::FairnessOptions>),
     /// An empty tablet joins.
-    Enrol(Options),
+    Enrol(Scenario<bench::DeviceOptions>),
     /// One client, and then 32, commit in strict mode.
     Strict(Options),
     /// A group of tablets brings a shift each to one depot.
@@ -211,7 +211,7 @@ fn main() -> Result<()> {
         Command::Fairness(Scenario { options, own }) => {
             print!("{}", bench::fairness(&options, &own)?)
         }
-        Command::Enrol(options) => print!("{}", bench::enrol(&options)?),
+        Command::Enrol(Scenario { options, own }) => print!("{}", bench::enrol(&options, own)?),
         Command::ShiftEnd(Scenario { options, own }) => {
             print!("{}", bench::shift_end(&options, &own)?)
         }

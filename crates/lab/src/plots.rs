@@ -137,6 +137,7 @@ impl Plot {
                         latecomer: false,
                         stragglers: false,
                         link_scale: None,
+                        device: Default::default(),
                         crews: Default::default(),
                         regions: None,
                         hosts,

@@ -14,6 +14,7 @@ use anyhow::{Result, ensure};
 use siding_fleet::{Node, Profile};
 
 use super::arrival::{self, Watcher};
+use super::device::{DeviceOptions, Flash};
 use super::hosts::{HostOptions, Hosts};
 use super::site::{self, CREWS, Plan, Share, Sharing, Tablet};
 use super::{Options, REGIONS, Report, WEEK, restarts, steady_writer};
@@ -51,6 +52,8 @@ pub struct GroupOptions {
     /// Give a tenth of the tablets a quarter of a core, and have a tenth link up 60 s late, or as much less as --scale says.
     #[arg(long)]
     pub stragglers: bool,
+    #[command(flatten)]
+    pub device: DeviceOptions,
     #[command(flatten)]
     pub crews: HotspotOptions,
     /// The first host has the first depot, the last hosts any others, and each of the rest the tablets of some regions.
@@ -167,6 +170,10 @@ impl<'a> Run<'a> {
             !has_guests || self.plan.depots == 1,
             "--stall and --latecomer are for scenarios with one depot"
         );
+        ensure!(
+            !self.group.stragglers || self.group.device.weak.is_none(),
+            "--stragglers gives some tablets a share of a core already, so leave out --weak"
+        );
         let hosts = &Hosts::meet(&self.group.hosts)?;
         let (mut share, (digest, arrivals)) = Share::start_after(
             hosts,
@@ -189,7 +196,12 @@ impl<'a> Run<'a> {
         digest: Digest,
         arrivals: Vec<Arrival>,
     ) -> Result<Report> {
-        let has_guests = self.group.stall || self.group.latecomer;
+        let device = self.group.device;
+        let has_guests = self.group.stall || self.group.latecomer || self.times_commits();
+        let mut flash = Flash::new(device, &share.fleet)?;
+        for tablet in &mut share.tablets {
+            flash.refit(&mut tablet.node)?;
+        }
         let hotspots = Hotspots::lay_out(self.options, &self.group.crews, &mut share.tablets)?;
         let mut victim = self.trouble.prepare(share);
         let Share {
@@ -225,14 +237,23 @@ impl<'a> Run<'a> {
                 dataset,
                 self.plan.tablets as u64 * CREWS + number,
                 UNSCOPED,
-                Lane::ONLY,
+                if self.times_commits() {
+                    Lane { number, of: 3 }
+                } else {
+                    Lane::ONLY
+                },
             )
         };
-        let writers = depots
+        let mut writers = Vec::new();
+        for (_, depot) in depots.iter().filter(|_| self.group.stall) {
+            writers.push((depot, crew(0), steady_writer::INTERVAL));
+        }
+        if let Some(first) = tablets
             .iter()
-            .filter(|_| self.group.stall)
-            .map(|(_, depot)| (depot, crew(0)))
-            .collect();
+            .find(|it| it.number == 0 && self.times_commits())
+        {
+            writers.push((&first.node, crew(2), device.commit_interval()));
+        }
         let visitor = latecomer
             .as_mut()
             .map(|tablet| (tablet, &depots[0].1, crew(1)));
@@ -242,14 +263,21 @@ impl<'a> Run<'a> {
         };
         let nodes = Vec::from_iter(watchers.iter().map(Watcher::node));
         let cpu_at_start = cpu_when_quiet(&nodes)?;
+        let rows = Vec::from_iter(
+            nodes
+                .iter()
+                .map(|node| self.rows_merged_by(node, tablets, hosts, dataset)),
+        );
+        flash.slow_down()?;
         let (((outcomes, moment), visits), mut meanwhile) =
             steady_writer::during(writers, &mut report, || {
                 latecomer::during(visitor, || {
-                    self.resync(hosts, (tablets, &hotspots), &mut watchers, trouble)
+                    self.resync(hosts, (tablets, &hotspots), (&mut watchers, &rows), trouble)
                 })
             })?;
         meanwhile.add(visits.report(&mut report));
-        report_cpu_until_quiet(hosts, &nodes, &cpu_at_start, &mut report)?;
+        flash.finish(&mut report)?;
+        report_cpu_until_quiet(hosts, &nodes, (&cpu_at_start, &rows), &mut report)?;
         outcome::report(&outcomes, self.plan, &mut report);
         if self.group.crews.hotspots {
             let bytes = hosts.gather([hotspots.bytes()])?;
@@ -302,7 +330,28 @@ impl<'a> Run<'a> {
         } else {
             ensure!(restarts == 0, "nodes restarted {restarts} times");
         }
+        device.check_memory(&report, "largest tablet peak resident")?;
         Ok(report)
+    }
+
+    /// Whether the first tablet commits throughout, and reports how long that takes.
+    fn times_commits(&self) -> bool {
+        self.group.device.is_modelled() && self.plan.depots == 1
+    }
+
+    /// The changed rows that `node` is owed: its mates' if it is one of this host's `tablets`, and else all.
+    fn rows_merged_by(
+        &self,
+        node: &Node,
+        tablets: &[Tablet],
+        hosts: &Hosts,
+        dataset: &Dataset,
+    ) -> u64 {
+        let mut authors = self.plan.placed_tablets(hosts, dataset);
+        if let Some(own) = tablets.iter().find(|it| it.node.name() == node.name()) {
+            authors.retain(|(number, region, _)| *region == own.region && *number != own.number);
+        }
+        self.rows_each * authors.len() as u64
     }
 
     /// Runs that start from the same folders have the same name.
@@ -340,6 +389,7 @@ impl<'a> Run<'a> {
             "{} on {}, seed {}",
             self.name, self.plan.link.name, self.options.seed
         ));
+        self.group.device.describe(&mut report);
         report.count("hosts", hosts.count as u64);
         report.count("depots", self.plan.depots as u64);
         report.count("depot rows", dataset.size(&dataset.regions()));
@@ -357,7 +407,7 @@ impl<'a> Run<'a> {
         &self,
         hosts: &Hosts,
         (tablets, hotspots): (&[Tablet], &Hotspots),
-        watchers: &mut [Watcher],
+        (watchers, rows): (&mut [Watcher], &[u64]),
         make_trouble: impl FnOnce() -> Result<()>,
     ) -> Result<(Vec<Outcome>, Duration)> {
         let at = |pace| {
@@ -373,6 +423,7 @@ impl<'a> Run<'a> {
         };
         let before = parallel::map(watchers.iter().map(Watcher::node), 1, Node::usage)?;
         let _throttles = parallel::map(at(Pace::Slow), 1, stragglers::throttle)?;
+        let _shares = parallel::map(tablets, 1, |it| self.group.device.throttle(&it.node))?;
         hosts.keep_step()?;
         let start = Instant::now();
         hotspots.bring_up();
@@ -392,12 +443,17 @@ impl<'a> Run<'a> {
         let (times, moment) = (times?, moment?);
         hosts.keep_step()?;
         let mut outcomes = Vec::new();
-        for ((watcher, before), time) in watchers.iter().zip(before).zip(times) {
+        for (index, (watcher, time)) in watchers.iter().zip(times).enumerate() {
             let node = watcher.node();
             let tablet = tablets.iter().find(|it| it.node.name() == node.name());
             let tablet = tablet.map(|it| (it, self.pace_of(it.number)));
             let times = [watcher.part_shown_at() - start, time];
-            outcomes.push(Outcome::new(node, tablet, before, times)?);
+            outcomes.push(Outcome::new(
+                node,
+                tablet,
+                (before[index], rows[index]),
+                times,
+            )?);
         }
         Ok((hosts.gather(outcomes)?, moment))
     }
@@ -413,7 +469,7 @@ fn cpu_when_quiet(nodes: &[&Node]) -> Result<Vec<Duration>> {
 fn report_cpu_until_quiet(
     hosts: &Hosts,
     nodes: &[&Node],
-    at_start: &[Duration],
+    (at_start, rows): (&[Duration], &[u64]),
     report: &mut Report,
 ) -> Result<()> {
     eprintln!("waiting until every node is quiet ...");
@@ -421,14 +477,24 @@ fn report_cpu_until_quiet(
     let mut own = Vec::new();
     for (number, node) in nodes.iter().enumerate() {
         let is_depot = node.name().starts_with("depot");
-        own.push((is_depot, at_end[number] - at_start[number]));
+        own.push((is_depot, (at_end[number] - at_start[number], rows[number])));
     }
     let all = hosts.gather(own)?;
-    let most = |of_depots: bool| {
-        let nodes = all.iter().filter(|(is_depot, _)| *is_depot == of_depots);
-        nodes.map(|(_, cpu)| *cpu).max().unwrap_or_default()
+    let side = |of_depots: bool| {
+        let nodes = all
+            .iter()
+            .filter(move |(is_depot, _)| *is_depot == of_depots);
+        nodes.map(|(_, used)| *used)
+    };
+    let most = |of_depots| {
+        side(of_depots)
+            .map(|(cpu, _)| cpu)
+            .max()
+            .unwrap_or_default()
     };
     report.seconds("depot cpu until quiet", most(true));
     report.seconds("most tablet cpu until quiet", most(false));
+    report.cpu_for_a_row("depot cpu for a row, until quiet", side(true));
+    report.cpu_for_a_row("tablet cpu for a row, until quiet", side(false));
     Ok(())
 }

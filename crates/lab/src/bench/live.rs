@@ -26,8 +26,11 @@ pub fn live(options: &Options) -> Result<Report> {
         Ok((before, parallel::map(nodes, 1, |(_, node)| node.usage())?))
     };
     let crew = Crew::new(&site.dataset, 0, UNSCOPED, Lane::ONLY);
-    let ((before, after), record) =
-        steady_writer::during(vec![(&site.depot, crew)], &mut report, watch)?;
+    let ((before, after), record) = steady_writer::during(
+        vec![(&site.depot, crew, steady_writer::INTERVAL)],
+        &mut report,
+        watch,
+    )?;
     super::restarts::forbid(&site.depot)?;
     let commits = WATCH.div_duration_f64(steady_writer::INTERVAL);
     for (index, (name, _)) in nodes.iter().enumerate() {

@@ -52,6 +52,19 @@ impl Report {
         self.add(name, time.as_secs_f64(), "s");
     }
 
+    /// Adds the most CPU for a row among `nodes`, each given with its CPU and its rows. Those with no rows do not count.
+    pub(super) fn cpu_for_a_row(
+        &mut self,
+        name: &str,
+        nodes: impl IntoIterator<Item = (Duration, u64)>,
+    ) {
+        let busy = nodes.into_iter().filter(|(_, rows)| *rows > 0);
+        let micros = busy.map(|(cpu, rows)| cpu.as_secs_f64() * 1e6 / rows as f64);
+        if let Some(most) = micros.max_by(f64::total_cmp) {
+            self.add(name, most, "µs");
+        }
+    }
+
     pub(super) fn megabytes(&mut self, name: impl Into<String>, bytes: u64) {
         self.add(name, bytes as f64 / 1e6, "MB");
     }

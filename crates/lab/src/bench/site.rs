@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use siding_fleet::{Fleet, Link, Node, NodeBuilder, Profile, wait_until};
 
 use super::hosts::Hosts;
-use super::{Options, PATIENCE, REGIONS};
+use super::{Options, PATIENCE, REGIONS, Report};
 use crate::harrowgate::{Crew, Dataset, Lane, Logbook, Record, Region};
 use crate::parallel;
 use crate::progress::Progress;
@@ -162,7 +162,7 @@ pub(super) struct Share {
     pub(super) backbone: Vec<Link>,
     pub(super) tablets: Vec<Tablet>,
     pub(super) latecomer: Option<Tablet>,
-    fleet: Fleet,
+    pub(super) fleet: Fleet,
 }
 
 impl Share {
@@ -506,6 +506,22 @@ pub(super) fn cpu_when_quiet(cpu: impl Fn() -> Result<Duration>) -> Result<Durat
         Ok(cpu()? - before < SAMPLE / 20)
     })?;
     cpu()
+}
+
+/// Reports the CPU for each of `rows` that a tablet and its depot have used since `before`, once both are quiet.
+pub(super) fn report_cpu_until_quiet(
+    nodes: [&Node; 2],
+    before: [Duration; 2],
+    rows: u64,
+    report: &mut Report,
+) -> Result<()> {
+    eprintln!("waiting until both nodes are quiet ...");
+    let after = parallel::map(nodes, 2, |node| cpu_when_quiet(|| Ok(node.usage()?.cpu)))?;
+    for (side, name) in ["tablet", "depot"].into_iter().enumerate() {
+        let cpu = after[side] - before[side];
+        report.cpu_for_a_row(&format!("{name} cpu for a row, until quiet"), [(cpu, rows)]);
+    }
+    Ok(())
 }
 
 /// The size of all files in `folder`. They come and go while they are counted.

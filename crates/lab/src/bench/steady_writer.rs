@@ -16,16 +16,21 @@ pub(super) const INTERVAL: Duration = Duration::from_millis(20);
 const LEAD_IN: Duration = Duration::from_secs(4);
 const ROWS: u64 = 3;
 
+/// A crew, with its node and the time between its commits.
+pub(super) type Writer<'a> = (&'a Node, Crew<'a>, Duration);
+
 /// Runs `resync` while each crew commits on its node. Reports their latencies, and returns what they wrote.
 pub(super) fn during<T>(
-    writers: Vec<(&Node, Crew)>,
+    writers: Vec<Writer<'_>>,
     report: &mut Report,
     resync: impl FnOnce() -> Result<T>,
 ) -> Result<(T, Record)> {
     let stop = &AtomicBool::new(false);
     thread::scope(|scope| {
-        let start = |(node, crew)| (node, scope.spawn(move || write_steadily(node, crew, stop)));
-        let threads: Vec<(&Node, _)> = writers.into_iter().map(start).collect();
+        let mut threads = Vec::new();
+        for writer in writers {
+            threads.push((writer.0, scope.spawn(move || write_steadily(writer, stop))));
+        }
         if !threads.is_empty() {
             thread::sleep(LEAD_IN);
         }
@@ -55,12 +60,15 @@ struct Commit {
     took: Duration,
 }
 
-fn write_steadily(node: &Node, mut crew: Crew, stop: &AtomicBool) -> Result<(Record, Vec<Commit>)> {
+fn write_steadily(
+    (node, mut crew, interval): Writer<'_>,
+    stop: &AtomicBool,
+) -> Result<(Record, Vec<Commit>)> {
     let mut client = node.connect()?;
     let (mut commits, mut due) = (Vec::new(), Instant::now());
     while !stop.load(Ordering::Relaxed) {
         crew.plan(ROWS);
-        due += INTERVAL;
+        due += interval;
         thread::sleep(due.saturating_duration_since(Instant::now()));
         restarts::outlast(node, &mut client, |client, is_repeat| {
             if is_repeat {

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use siding_fleet::{Direction, Node, Outages, Profile, Traffic, Usage};
 
 use super::arrival::{self, Watcher};
+use super::device::{DeviceOptions, Flash};
 use super::idle_session::IdleSession;
 use super::kernel_path::{KernelPath, PathFault};
 use super::large_writer::BothSides;
@@ -43,6 +44,8 @@ pub struct ReturnOptions {
     /// these faults.
     #[arg(long, value_name = "FAULTS", value_delimiter = ',')]
     pub kernel: Vec<PathFault>,
+    #[command(flatten)]
+    pub device: DeviceOptions,
 }
 
 impl ReturnOptions {
@@ -56,6 +59,7 @@ impl ReturnOptions {
             tenfold: false,
             postgres: false,
             kernel: Vec::new(),
+            device: DeviceOptions::default(),
         }
     }
 }
@@ -172,6 +176,9 @@ pub(super) fn run_on(mut site: Site, options: &Options, variant: &ReturnOptions)
         [] => None,
         faults => Some(KernelPath::enter(&mut site, options, variant.link, faults)?),
     };
+    let device = variant.device;
+    let mut flash = Flash::new(device, &site.fleet)?;
+    flash.refit(&mut site.tablets[0].node)?;
     let (dataset, depot, tablet) = (&site.dataset, &site.depot, &site.tablets[0]);
     let (nodes, region) = ([&tablet.node, depot], tablet.region);
     let [owed_rows, brought_rows] = turns(options);
@@ -193,6 +200,7 @@ pub(super) fn run_on(mut site: Site, options: &Options, variant: &ReturnOptions)
         "return on {}, seed {}",
         variant.link.name, options.seed
     ));
+    device.describe(&mut report);
     report.count("depot rows", dataset.size(&dataset.regions()));
     report.count("tablet rows", dataset.size(&[region]));
     report.count("changed rows", owed_rows + brought_rows);
@@ -202,11 +210,15 @@ pub(super) fn run_on(mut site: Site, options: &Options, variant: &ReturnOptions)
     let crew = |number, earlier| {
         Crew::new(dataset, 2 * CREWS + number, region, Lane { number, of: 2 }).after(earlier)
     };
-    let writers = if variant.stall {
-        vec![(nodes[0], crew(0, &brought)), (depot, crew(1, &owed))]
-    } else {
-        Vec::new()
-    };
+    let mut writers = Vec::new();
+    if device.is_modelled() {
+        writers.push((nodes[0], crew(0, &brought), device.commit_interval()));
+    } else if variant.stall {
+        writers.push((nodes[0], crew(0, &brought), steady_writer::INTERVAL));
+    }
+    if variant.stall {
+        writers.push((depot, crew(1, &owed), steady_writer::INTERVAL));
+    }
     let mut large_writers = if variant.stall {
         BothSides::new(nodes)?
     } else {
@@ -223,7 +235,9 @@ pub(super) fn run_on(mut site: Site, options: &Options, variant: &ReturnOptions)
     let idle = parallel::map(idle, 2, |(node, coming)| {
         IdleSession::begin(node, dataset, coming)
     })?;
+    flash.slow_down()?;
     let resync = || {
+        let _throttle = device.throttle(nodes[0])?;
         let before = [nodes[0].usage()?, depot.usage()?];
         let control_before = control_bytes(nodes);
         let link_up = Instant::now();
@@ -255,11 +269,13 @@ pub(super) fn run_on(mut site: Site, options: &Options, variant: &ReturnOptions)
     let (resync, meanwhile) =
         large_writers.during(|| steady_writer::during(writers, &mut report, resync))?;
     large_writers.report(resync.link_up, &mut report);
-    resync.report(
-        variant.link,
-        owed_rows + brought_rows + meanwhile.changed_rows(&[region]),
-        &mut report,
-    );
+    flash.finish(&mut report)?;
+    let changed_rows = owed_rows + brought_rows + meanwhile.changed_rows(&[region]);
+    if device.is_modelled() {
+        let before = resync.before.map(|usage| usage.cpu);
+        site::report_cpu_until_quiet(nodes, before, changed_rows, &mut report)?;
+    }
+    resync.report(variant.link, changed_rows, &mut report);
 
     idle.into_iter().try_for_each(IdleSession::end)?;
     if variant.conflicts {
@@ -270,6 +286,7 @@ pub(super) fn run_on(mut site: Site, options: &Options, variant: &ReturnOptions)
     tablet.node.wait_for_sync()?;
     large_writers.verify(nodes)?;
     site.verify(&record)?;
+    device.check_memory(&report, "tablet peak resident")?;
     Ok(report)
 }
 
@@ -328,6 +345,8 @@ impl Resync {
         report.seconds("tablet cpu", cpu[0]);
         report.seconds("depot cpu", cpu[1]);
         report.seconds("cpu", cpu[0] + cpu[1]);
+        report.cpu_for_a_row("tablet cpu for a row", [(cpu[0], changed_rows)]);
+        report.cpu_for_a_row("depot cpu for a row", [(cpu[1], changed_rows)]);
         report.megabytes("tablet peak resident", self.after[0].peak_resident);
         report.megabytes("depot peak resident", self.after[1].peak_resident);
         report.count("bytes up", up.bytes);

@@ -20,7 +20,7 @@
 #include <unistd.h>
 
 // In the order of `Switch`.
-enum { CLOCK_OFFSET, DISK_FULL, FSYNC_FAILS, FATAL_FSYNC, SWITCHES };
+enum { CLOCK_OFFSET, DISK_FULL, FSYNC_FAILS, FSYNC_DELAY, DELAYED_FSYNCS, FATAL_FSYNC, SWITCHES };
 
 static int64_t all_off[SWITCHES];
 static volatile int64_t *switches = all_off;
@@ -134,6 +134,12 @@ static int sync_file(long call, int file) {
     statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_SIZE | STATX_BTIME, &status);
     uint64_t birth = status.stx_btime.tv_sec * 1000000000 + status.stx_btime.tv_nsec;
     uint64_t entry[] = {status.stx_ino, birth, status.stx_size, filled(file, status.stx_size)};
+    int64_t delay = switches[FSYNC_DELAY];
+    if (delay > 0) {
+        __sync_fetch_and_add(&switches[DELAYED_FSYNCS], 1);
+        struct timespec left = {delay / 1000000, delay % 1000000 * 1000};
+        while (nanosleep(&left, &left) != 0) continue;
+    }
     if (syscall(call, file) != 0) return -1;
     if (syscall(SYS_write, synced_lengths, entry, sizeof entry) != sizeof entry) abort();
     return 0;

@@ -1,4 +1,4 @@
-//! A node's clock and disk, which fail when they are told to.
+//! A node's clock and disk, which fail or slow down when they are told to.
 //!
 //! `hardware.c` stands between the unchanged binary and the C library. It obeys switches in a file that both sides share,
 //! and logs how long each file was when it was synced. That makes a power cut possible. A node appends to its files, or
@@ -33,6 +33,10 @@ pub enum Switch {
     DiskFull,
     /// The error number.
     FsyncFails,
+    /// In microseconds.
+    FsyncDelay,
+    /// The library counts here the fsyncs that it has delayed.
+    DelayedFsyncs,
     /// The process is killed as it starts to sync the n-th table from now.
     FatalFsync,
 }
@@ -69,7 +73,12 @@ impl Hardware {
         let switches_path = data.with_extension("switches");
         let hardware = Self {
             library: library.to_owned(),
-            switches: File::create(&switches_path)?,
+            switches: File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(true)
+                .open(&switches_path)?,
             switches_path,
             synced: data.with_extension("synced"),
         };
@@ -91,6 +100,13 @@ impl Hardware {
         Ok(self
             .switches
             .write_all_at(&value.to_ne_bytes(), switch as u64 * 8)?)
+    }
+
+    /// The switch as it stands, which the library may have changed.
+    pub fn get(&self, switch: Switch) -> Result<i64> {
+        let mut bytes = [0; 8];
+        self.switches.read_exact_at(&mut bytes, switch as u64 * 8)?;
+        Ok(i64::from_ne_bytes(bytes))
     }
 
     /// Takes all that is now in the stopped node's folder to be on the disk.

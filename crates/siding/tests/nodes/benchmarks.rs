@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use siding_fleet::{Outages, Port, Profile};
 use siding_lab::bench::{
-    self, FailoverOptions, FleetOptions, GroupOptions, HostOptions, LocalOptions, Options,
-    PathFault, Report, ReturnOptions,
+    self, DeviceOptions, FailoverOptions, FleetOptions, GroupOptions, HostOptions, LocalOptions,
+    Options, PathFault, Report, ReturnOptions,
 };
 use siding_lab::plots::{self, Plot, SweepOptions};
 
@@ -199,7 +199,63 @@ fn lost_rows_are_found_and_mended_unasked() {
 
 #[test]
 fn an_enrolled_tablet_has_everything_when_it_first_answers() {
-    bench::enrol(&options(1.0, 0.001)).unwrap();
+    bench::enrol(&options(1.0, 0.001), DeviceOptions::default()).unwrap();
+}
+
+const WEAK_AND_SLOW: DeviceOptions = DeviceOptions {
+    weak: Some(0.5),
+    fsync_ms: 5,
+};
+
+/// The flash has really been slow, and the CPU was divided by some rows.
+#[track_caller]
+fn assert_reports_the_device(report: &Report) {
+    assert!(
+        report.figure("most fsyncs of a tablet").unwrap() > 0.0,
+        "{report}"
+    );
+    for side in ["tablet", "depot"] {
+        for moment in ["", ", until quiet"] {
+            let figure = report.figure(&format!("{side} cpu for a row{moment}"));
+            assert!(figure.is_some_and(f64::is_finite), "{report}");
+        }
+    }
+}
+
+#[test]
+fn a_weak_tablet_with_slow_flash_enrols() {
+    assert_reports_the_device(&bench::enrol(&options(1.0, 0.001), WEAK_AND_SLOW).unwrap());
+}
+
+#[test]
+fn a_weak_tablet_with_slow_flash_returns_while_it_commits() {
+    let variant = ReturnOptions {
+        device: WEAK_AND_SLOW,
+        ..ReturnOptions::plain(Profile::YARD)
+    };
+    let report = bench::tablet_return(&options(0.005, 0.0005), &variant).unwrap();
+    assert_reports_the_device(&report);
+    assert!(
+        report.figure("tablet-1 commit, busy, max").is_some(),
+        "{report}"
+    );
+}
+
+#[test]
+fn a_crew_of_weak_tablets_with_slow_flash_ends_its_week_while_both_sides_commit() {
+    let group = GroupOptions {
+        tablets: 21,
+        regions: Some(1),
+        stall: true,
+        device: WEAK_AND_SLOW,
+        ..small_group(HostOptions::default())
+    };
+    let report = bench::week_end(&options(0.002, 0.0005), &group).unwrap();
+    assert_reports_the_device(&report);
+    assert!(
+        report.figure("tablet-1 commit, busy, max").is_some(),
+        "{report}"
+    );
 }
 
 /// Runs a scenario as two hosts, which both happen to be this one.
@@ -235,6 +291,7 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
                 stragglers: false,
                 link_scale: None,
                 crews: Default::default(),
+                device: DeviceOptions::default(),
                 regions: None,
                 hosts,
             },
@@ -273,6 +330,7 @@ fn small_group(hosts: HostOptions) -> GroupOptions {
         stragglers: false,
         link_scale: None,
         crews: Default::default(),
+        device: DeviceOptions::default(),
         regions: None,
         hosts,
     }

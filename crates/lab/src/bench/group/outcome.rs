@@ -19,6 +19,8 @@ pub(super) struct Outcome {
     /// A depot has none.
     pub(super) pace: Option<Pace>,
     cpu: Duration,
+    /// The changed rows that it was owed.
+    rows: u64,
     peak_resident: u64,
     /// Up and down each of a tablet's links. A depot has none.
     links: Vec<[u64; 2]>,
@@ -30,7 +32,7 @@ impl Outcome {
     pub(super) fn new(
         node: &Node,
         tablet: Option<(&Tablet, Pace)>,
-        before: Usage,
+        (before, rows): (Usage, u64),
         [time_without_stragglers, time]: [Duration; 2],
     ) -> Result<Self> {
         let both_ways = |link: &Link| [Direction::Up, Direction::Down].map(|way| link.traffic(way));
@@ -42,6 +44,7 @@ impl Outcome {
             time_without_stragglers,
             pace: tablet.map(|(_, pace)| pace),
             cpu: after.cpu - before.cpu,
+            rows,
             peak_resident: after.peak_resident,
             links: traffic
                 .iter()
@@ -94,6 +97,10 @@ pub(super) fn report(outcomes: &[Outcome], plan: Plan, report: &mut Report) {
     report.megabytes("depot peak resident", resident(&depots));
     report.seconds("most tablet cpu", cpu(&tablets));
     report.megabytes("largest tablet peak resident", resident(&tablets));
+    for (name, nodes) in [("depot", &depots), ("tablet", &tablets)] {
+        let used = nodes.iter().map(|node| (node.cpu, node.rows));
+        report.cpu_for_a_row(&format!("{name} cpu for a row"), used);
+    }
     let links = || tablets.iter().flat_map(|tablet| &tablet.links);
     report.count("bytes up", links().map(|[up, _]| up).sum());
     report.count("bytes down", links().map(|[_, down]| down).sum());
