@@ -203,3 +203,6 @@ seen by the delete, which hid other lost updates in 4 of 1,500 runs with late se
 **What remains.** A live set cannot tell a collected row from one that the sender has lost through a bug, since damage leaves no holes. The
 receiver drops such a row, and repair brings it back from any node that was not behind. It is lost if there is no such node.
 
+That is LEFT-3. For 0.6.0 we could bring it about only by removing a row with the tests' own call (`a_row_that_a_live_set_takes_for_collected_comes_back_from_a_node_that_was_not_behind`).
+In 624 random runs, a tablet lost a file of inserts and collected deletes, was salvaged, and exchanged live sets with two other nodes. None of those that listed no loss lacked a row anywhere.
+

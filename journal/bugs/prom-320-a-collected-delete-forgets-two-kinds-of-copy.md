@@ -34,3 +34,14 @@ Both are of `urgent_transactions_tear_nothing_and_lose_nothing_in_any_kind_of_ru
 
 We kept the limit. It errs towards one entry too many, all nodes agree on it, and it can be dismissed.
 `a_value_that_a_collected_delete_saw_in_another_scope_is_not_listed` is its expected failure.
+
+## Fixed in 0.6.0
+
+It was no limit: the tablet had seen the end of the value, and forgot it. The table above lacks a way that sends nothing and keeps nothing for good.
+
+Any node now keeps a depot's record of last writes for a moved row whose collected fragment has a mark, or an edit from another scope. A node that has missed the delete announces a stand-in for it when it gets the death record.
+The tablet answers that stand-in with the erasures and marks of its record, and forwarding does the rest (`answer_stand_in` in `gc/last_writes.rs`). The record expires after a year, and is in backups.
+
+Our first form answered only in the scope of the stand-in. A row that was born unscoped gets its stand-in in the global scope, so that failed. The tablet now answers in each scope where it has a record.
+
+**What is left.** The value is listed if every node that has seen the delete is restored to before it, or if the restores come over a year later. The expected failure passes, and the test of witnesses now demands that nothing is listed.

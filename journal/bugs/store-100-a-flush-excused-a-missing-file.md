@@ -9,3 +9,6 @@
 **Test.** `a_missing_file_is_listed_although_the_list_of_files_lacks_a_flush`.
 
 **Cost.** A loss of unknown rows can be listed that is none, if such a compaction has left nothing of the listed files in any of its outputs.
+
+**Tried for 0.6.0, and not reproduced.** We overwrote every row of the listed files seven times, had them compacted, and put the old spare list back. A false entry did come, but by reading it is STORE-70's: that list also lacks later commits, so every key is in doubt anyway.
+We found no way to have a compaction leave nothing of the files of a list that has every commit.

@@ -13,3 +13,5 @@ is not among the node's own peers, it waits for up to 60 s. That does not count 
 **Cost.** In a fleet with several depots, logins are refused for a minute longer if rows really are lost and the copy is old. The damaged rows are then read once more.
 
 **What is left.** A crew cannot wait for ever, so after that minute the loss is listed as the documents say: no peer had those rows. The entry goes when repair has brought them back.
+
+**Reproduced for 0.6.0**, as a limit: `rows_that_no_peer_in_reach_has_are_listed_until_they_are_back`. Within the minute the tablet hears the same from a depot that is cut off as from one that is destroyed, and in the second case the rows are lost.

@@ -13,3 +13,6 @@ as it did for the readable ones (STORE-50). The entry has the lost places, so it
 
 **Cost.** A merge writes up to 8,192 removals while it holds the commit lock, and one small write with no sync for each head. The note takes 29 bytes for each head on disk, and about twice that in memory.
 A loss of unknown rows can be listed that is none, if the copy lacks empty places that were beyond that limit, or whose removals a compaction has dropped.
+
+**Reproduced for 0.6.0**, with 9,000 overwritten writes: `unmarked_places_that_a_merge_has_left_empty_are_listed_only_until_their_writer_is_back`. No row is lost, and the entry goes at the next sync with their writer.
+A higher limit would only move it, since a compaction drops the removals. It is then [what no node can tell](../listed-losses.md).

@@ -14,3 +14,5 @@ never happened. The node then lists a loss of unknown rows, and works on. So it 
 
 **Cost.** A power cut that damages the watermark and nothing else lists a loss that is none. Three more fsyncs for each run, and a new header in `rows/OWN-HEADS`.
 A third fsync for each commit would only have moved the limit to three damaged files.
+
+**Reproduced for 0.6.0**, as a limit: `a_loss_is_listed_with_no_witness_of_the_last_commit_although_that_is_there`. `a_loss_is_listed_whenever_nothing_tells_whether_the_last_commit_is_there` has the same files after a commit that really is lost.

@@ -32,3 +32,6 @@ The test is `a_missing_file_of_a_large_commit_is_listed_although_the_list_of_fil
 
 The price is paid if such a file really was an input, the node crashed just after the compaction, and its list was damaged: it waits for a peer or for `siding salvage`, and may list a write that was only overwritten.
 To copy the list before a compaction's inputs are deleted would spare that. RocksDB has a listener for it, and its Rust binding has none.
+
+**Reproduced for 0.6.0**, as a limit: `overwritten_writes_are_listed_with_no_list_of_files_although_every_row_is_saved`. The compaction has dropped every trace of those writes, and with no list they could as well have been in a file that is gone.
+With few overwritten writes, as in the first test of this page, nothing was listed even with no list.

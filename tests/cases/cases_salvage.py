@@ -627,7 +627,7 @@ def mending_from_a_restored_depot_revives_a_collected_row(f):
     f.expect(not listed(depot), f"listed: {listed(depot)}")
 
 
-def mend_from_a_depot_that_is_behind(f, writer, seconds):
+def mend_from_a_depot_that_is_behind(f, writer, seconds, is_in_time=True):
     """A tablet cannot read some rows that its restored depot lacks too. Another depot brings them after so many seconds."""
     founder = f.add("founder")
     founder.run(READINGS)
@@ -647,8 +647,12 @@ def mend_from_a_depot_that_is_behind(f, writer, seconds):
     depot.heal()
     depot.state("SELECT siding.sync_now()")
     is_mended(f, tablet)
-    f.expect("has_losses=false" in log(tablet), "listed-rightly: the salvage lists rows as lost that the founder has")
+    if is_in_time:
+        f.expect("has_losses=false" in log(tablet), "listed-rightly: the salvage lists rows as lost that the founder has")
+    else:
+        f.expect("has_losses=true" in log(tablet), "listed: the salvage lists nothing, though no peer in reach had the rows")
     comes_to(f, "durable", tablet, "SELECT count(*) FROM readings", [("20000",)])
+    return tablet
 
 
 @case("wrong", "STORE-50")
@@ -661,6 +665,14 @@ def mending_from_a_depot_that_is_catching_up_lists_a_false_loss(f):
 def mending_from_a_depot_that_stays_behind_lists_a_false_loss(f):
     """The same, 20 seconds later."""
     mend_from_a_depot_that_is_behind(f, "founder", 20)
+
+
+@by_hand("it takes over a minute")
+@case("held", "STORE-63")
+def rows_that_no_peer_in_reach_has_are_listed_until_they_are_back(f):
+    """The founder stays away for longer than a tablet waits, and so cannot be told from one that is gone."""
+    tablet = mend_from_a_depot_that_is_behind(f, "founder", 150, is_in_time=False)
+    comes_to(f, "listed-rightly", tablet, "SELECT count(*) FROM siding.conflicts WHERE kind = 'incomplete'", [("0",)])
 
 
 @case("wrong", "STORE-63")

@@ -5,6 +5,9 @@
 //!
 //! It also remembers which rows a client deleted. Any other may live on in a copy, so a late delete of it is listed.
 //!
+//! Any other node keeps a record only of a row that [may have edits elsewhere](may_end_edits_elsewhere). If all holders of
+//! that other scope are restored to before the delete, it is the last witness of what the delete saw.
+//!
 //! ```text
 //! v | period | scope | table | row               a document with those cells
 //! v | period | scope | 0: 4 | table | row        the last of a run of such rows, and the first: 16
@@ -20,6 +23,7 @@ use siding_crdt::{
 };
 use siding_disk::Result;
 
+use crate::gc::deaths::reopen;
 use crate::keys::{self, Sink};
 use crate::read::snapshot::Snapshot;
 
@@ -41,11 +45,21 @@ fn record_key(period: u32, scope: ScopeId, key: RowKey) -> [u8; 33] {
     keys::join(keys::LAST_WRITES, &parts)
 }
 
-/// The period in which new records go, if this node keeps any.
+/// Whether the node keeps a record of every row that it collects.
+pub(crate) fn keeps_all(snapshot: &Snapshot) -> bool {
+    *snapshot.holdings() == ScopeSet::Everything
+}
+
+/// Whether a `tombstone` may be what ends, in `scope`, an edit that was written in another. A mark does not say where its edit was.
+pub(crate) fn may_end_edits_elsewhere(scope: ScopeId, key: RowKey, tombstone: &Document) -> bool {
+    let may_be_foreign = |cell: &Cell| {
+        cell.edit.is_some() && (cell.is_mark() || !cell.was_edited_in(key.row, scope))
+    };
+    tombstone.has_moved() && tombstone.all_cells_in(scope).any(may_be_foreign)
+}
+
+/// The period in which new records go, once there have been any.
 pub(crate) fn period(snapshot: &Snapshot) -> Result<Option<u32>> {
-    if *snapshot.holdings() != ScopeSet::Everything {
-        return Ok(None);
-    }
     let stored = snapshot.local(PERIOD)?;
     Ok(stored.and_then(|bytes| Some(u32::from_be_bytes(*bytes.first_chunk()?))))
 }
@@ -100,7 +114,7 @@ pub(crate) fn record_deletes(period: u32, scope: ScopeId, rows: &[RowKey], sink:
 }
 
 fn was_plainly_deleted(snapshot: &Snapshot, scope: ScopeId, key: RowKey) -> Result<bool> {
-    let Some(last) = period(snapshot)? else {
+    let Some(last) = period(snapshot)?.filter(|_| keeps_all(snapshot)) else {
         return Ok(false);
     };
     let end = RowKey::new(key.table, RowId(u128::MAX));
@@ -165,6 +179,9 @@ pub(crate) fn judge_late_writes(
     if stored.has_root() || change.has_root() || key.table < TableId::FIRST_USER {
         return Ok(());
     }
+    if !keeps_all(snapshot) {
+        return answer_stand_in(snapshot, key, stored, change);
+    }
     let is_write = |cell: &&Cell| cell.column.is_user() && !cell.erased && cell.may_win();
     let mut late = Vec::from_iter(change.proven_cells().filter(is_write));
     // A late node announces the key again on purpose, for its writes to be listed with. That is at a place of its own.
@@ -197,6 +214,42 @@ pub(crate) fn judge_late_writes(
         if stored.is_news_in(erasure.scope, &erasure) && change.is_news_in(erasure.scope, &erasure)
         {
             change.join_cell(erasure);
+        }
+    }
+    Ok(())
+}
+
+/// A peer that announces a stand-in for a row's delete has missed the real one. This adds to its `change` what that had ended.
+fn answer_stand_in(
+    snapshot: &Snapshot,
+    key: RowKey,
+    stored: &Document,
+    change: &mut Document,
+) -> Result<()> {
+    if !change.has_stand_in() {
+        return Ok(());
+    }
+    let ScopeSet::Only(shown) = snapshot.shown_scopes() else {
+        return Ok(());
+    };
+    for scope in shown {
+        // With a fragment there, it has answered already.
+        if stored.has_fragment(scope) || !snapshot.has_death_record(scope, key)? {
+            continue;
+        }
+        let mut ends = read(snapshot, scope, key)?.into_all_cells();
+        ends.retain(|cell| cell.edit.is_some() && !cell.is_stub());
+        // The peer may not know that the row has been there.
+        if !ends.is_empty() && change.cell_in(scope, ColumnId::DELETED).is_none() {
+            reopen(change, scope);
+        }
+        for end in ends {
+            if change.is_news_in(scope, &end) {
+                change.join_cell(Cell {
+                    place: Dot::PENDING,
+                    ..end
+                });
+            }
         }
     }
     Ok(())

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use siding_crdt::tombstone::awaiting;
-use siding_crdt::{Cell, ColumnId, Document, Horizon, Location, NodeId, RowKey, ScopeId, ScopeSet};
+use siding_crdt::{Cell, ColumnId, Document, Horizon, Location, NodeId, RowKey, ScopeId};
 use siding_disk::Result;
 
 use crate::gc::ahead::Backlogs;
 use crate::gc::deaths;
-use crate::gc::last_writes::{self, PERIOD, PERIOD_MICROS, PERIODS_KEPT, period};
+use crate::gc::last_writes::{
+    self, PERIOD, PERIOD_MICROS, PERIODS_KEPT, keeps_all, may_end_edits_elsewhere, period,
+};
 use crate::gc::tombstone::Cutoff;
 use crate::keys::{self, Sink};
 use crate::rocks::collected_places::CollectedPlaces;
@@ -64,19 +66,23 @@ impl Store {
             let backlogs = Backlogs::find(&snapshot, scope, |it| has_answered(it, scope), now)?;
             snapshot.visit_tombstones(scope, |tombstones| {
                 let (mut due, mut places) = (Vec::new(), CollectedPlaces::default());
+                let mut leaves_records = keeps_all(&snapshot);
                 for (key, document) in tombstones {
                     if is_due(scope, cutoff, key, &document) && !backlogs.may_need(&document) {
                         due.push(key);
+                        leaves_records |= may_end_edits_elsewhere(scope, key, &document);
                         places.add(&snapshot, scope, &document)?;
                     } else {
                         sweep.passed_over += 1;
                     }
                 }
                 if !due.is_empty() {
-                    match self.begin_period() {
-                        // Collecting is what makes room.
-                        Err(error) if error.is_bad_disk() => {}
-                        begun => begun?,
+                    // A bad disk does not stop it, since collecting is what makes room.
+                    if leaves_records
+                        && let Err(error) = self.begin_period()
+                        && !error.is_bad_disk()
+                    {
+                        return Err(error);
                     }
                     self.close_holes(scope, &places)?;
                     let engine = &self.shared.engine;
@@ -136,7 +142,9 @@ impl Store {
             for cell in document.all_cells_in(scope) {
                 placer.raise_horizon(scope, cell.place.writer, horizon_of(cell));
             }
-            if let Some(period) = period {
+            if let Some(period) = period
+                && (keeps_all(&now) || may_end_edits_elsewhere(scope, *key, &document))
+            {
                 last_writes::record(period, (scope, *key), &document, &mut out.sink);
             }
             if document.has_moved() || document.has_stand_in() {
@@ -151,7 +159,7 @@ impl Store {
             plainly_deleted.extend(last_writes::is_plainly_deleted(&document).then_some(*key));
             count += 1;
         }
-        if let Some(period) = period {
+        if let Some(period) = period.filter(|_| keeps_all(&now)) {
             last_writes::record_deletes(period, scope, &plainly_deleted, &mut out.sink);
         }
         let heads = placer.write(&now, &[], &mut out)?;
@@ -175,7 +183,7 @@ impl Store {
             self.snapshot(),
             ((self.options().clock)() / PERIOD_MICROS) as u32,
         );
-        if *snapshot.holdings() != ScopeSet::Everything || period(&snapshot)? == Some(now) {
+        if period(&snapshot)? == Some(now) {
             return Ok(());
         }
         let oldest = now.saturating_sub(PERIODS_KEPT).to_be_bytes();

@@ -683,14 +683,12 @@ fn lists_what_a_collected_delete_saw(birthplace: &str, witness: Option<usize>) -
     lists(&fleet, key, b"cracked")
 }
 
-/// With no witness, this is the limit that docs/lost-updates.md states.
 #[test]
-fn a_value_that_a_collected_delete_saw_in_another_scope_is_listed_only_if_no_witness_is_left() {
+fn a_value_that_a_collected_delete_saw_in_another_scope_is_not_listed_whoever_is_restored() {
     for birthplace in ["a", "*"] {
         for witness in [Some(DEPOT), Some(OTHER_DEPOT), Some(MATE), None] {
-            assert_eq!(
-                lists_what_a_collected_delete_saw(birthplace, witness),
-                witness.is_none(),
+            assert!(
+                !lists_what_a_collected_delete_saw(birthplace, witness),
                 "born in {birthplace}, with the witness {witness:?}"
             );
         }
@@ -698,7 +696,6 @@ fn a_value_that_a_collected_delete_saw_in_another_scope_is_listed_only_if_no_wit
 }
 
 #[test]
-#[should_panic(expected = "the delete had ended it")] // Open bug: PROM-320
 fn a_value_that_a_collected_delete_saw_in_another_scope_is_not_listed() {
     assert!(
         !lists_what_a_collected_delete_saw("a", None),
