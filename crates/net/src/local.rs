@@ -4,10 +4,12 @@
 //! net/self                 what this node knows of its own state        catching_up::Saved
 //! net/joining              whether the first copy is still to come       bool
 //! net/from-backup          whether a restore has yet to catch up         bool
+//! net/restored-at          when that restore was, in microseconds        u64
 //! net/expulsions           signed refusals that the roster lacks         Vec<Expulsion>
 //! net/scrubbed             when the store was last checked and mended    SystemTime
 //! net/backed-up            whether a backup of this node has been made   bool
 //! net/mode                 how much this node syncs                      SyncMode
+//! net/too-old              a depot's word that it must be upgraded       Option<releases::Verdict>
 //! net/run/ | node          the latest run of that node that we met      Run
 //! net/restored/ | node     the id of its latest run on an old folder     u64
 //! net/incarnation/ | node  the one that its receipts were judged by      u64
@@ -26,11 +28,13 @@ use crate::{Error, Result};
 pub(crate) const SELF: &[u8] = b"net/self";
 pub(crate) const JOINING: &[u8] = b"net/joining";
 pub(crate) const FROM_BACKUP: &[u8] = b"net/from-backup";
+pub(crate) const RESTORED_AT: &[u8] = b"net/restored-at";
 pub(crate) const EXPULSIONS: &[u8] = b"net/expulsions";
 pub(crate) const SCRUBBED: &[u8] = b"net/scrubbed";
 pub(crate) const BACKLOGS: &[u8] = b"net/backlog/";
 pub(crate) const BACKED_UP: &[u8] = b"net/backed-up";
 pub(crate) const SYNC_MODE: &[u8] = b"net/mode";
+pub(crate) const TOO_OLD: &[u8] = b"net/too-old";
 
 pub(crate) fn run_key(node: NodeId) -> Vec<u8> {
     [b"net/run/", &node.0[..]].concat()

@@ -53,6 +53,8 @@ pub(crate) struct Report {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub lost_rows: Vec<LostUpdate>,
     pub nodes: Listing,
+    /// The nodes that are on the release before this one, if this node lists the fleet.
+    pub to_upgrade: ToUpgrade,
 }
 
 #[derive(Serialize)]
@@ -60,7 +62,7 @@ pub(crate) struct ThisNode {
     pub name: String,
     pub key: String,
     pub version: &'static str,
-    /// Whether it has met a peer of a later release, with which it cannot sync.
+    /// Whether it is too old for a feature of its fleet, or for a peer that it has met.
     pub needs_upgrade: bool,
     pub holds: String,
     /// Whether `nodes` has the whole fleet, and not just the peers.
@@ -77,6 +79,13 @@ pub(crate) struct ThisNode {
     pub sessions: u64,
     pub connections: u64,
     pub refused_connections: u64,
+}
+
+#[derive(Default, Serialize)]
+pub(crate) struct ToUpgrade {
+    pub count: u64,
+    /// The first few.
+    pub names: Option<String>,
 }
 
 #[derive(Default, Serialize)]
@@ -108,7 +117,17 @@ impl Watcher {
                 "This node is shut out, so its commits reach nobody: {reason}."
             ));
         }
+        let unknown = network.unknown_features();
+        if !unknown.is_empty() {
+            let why = siding_net::must_be_upgraded(&unknown);
+            warnings.push(format!("It still delivers its work, but {why}."));
+        }
         warnings.extend(warnings_about_disk(&self.sources.store));
+        if let Some(names) = listed(network.missing_scopes()).filter(|_| node.ready) {
+            warnings.push(format!(
+                "This node has yet to fetch scope {names}, so its queries find no row there. Keep it connected to a depot."
+            ));
+        }
         let mut members = roster.members().unwrap_or_else(|error| {
             warnings.push(format!("The fleet's members cannot be read: {error}."));
             Vec::new()
@@ -174,8 +193,18 @@ impl Watcher {
             bytes: it.bytes,
             seconds_left: it.time_left.map(|time| time.as_secs() + 1),
         });
+        let mut to_upgrade = ToUpgrade::default();
+        if node.lists_fleet
+            && let Ok(left) = network
+                .membership()
+                .members_below(siding_members::own_levels().newest)
+        {
+            to_upgrade.count = left.len() as u64;
+            to_upgrade.names = listed(left.iter().map(|it| &it.name));
+        }
         Report {
             now: seconds(SystemTime::now()),
+            to_upgrade,
             node,
             warnings,
             on_no_peer: unsynced(Reached::Peer).unwrap_or_default(),
@@ -217,9 +246,10 @@ impl Watcher {
             name: own.map_or_else(|| store.node().to_string(), |own| own.name.clone()),
             key: store.node().to_string(),
             version: env!("CARGO_PKG_VERSION"),
-            needs_upgrade: peers
-                .iter()
-                .any(|it| it.outdated == Some(Outdated::ThisNode)),
+            needs_upgrade: !network.unknown_features().is_empty()
+                || peers
+                    .iter()
+                    .any(|it| it.outdated == Some(Outdated::ThisNode)),
             holds: own.map_or_else(String::new, |own| own.scopes.to_string()),
             lists_fleet: *snapshot.holdings() == ScopeSet::Everything
                 || network.local_address().is_some(),

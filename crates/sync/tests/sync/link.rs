@@ -1,13 +1,15 @@
 //! A connection: two sessions, and the frames that are on their way between them.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use siding_members::Level;
 use siding_sync::blobs::BlobChannel;
 use siding_sync::strict::{Channel, Participant, Request};
-use siding_sync::{Error, Job, Result, Session};
+use siding_sync::{Error, Job, Result, Session, Stream};
 
 use crate::pooled_end::PooledEnd;
 
@@ -75,6 +77,21 @@ impl Step {
     ];
 }
 
+thread_local! {
+    /// If there is a list, each frame that leaves a node is added.
+    pub static TAP: RefCell<Option<Vec<(Stream, Bytes)>>> = const { RefCell::new(None) };
+}
+
+/// Checks a frame as `net` does.
+pub fn leave(stream: Stream, frame: &Bytes, level: Level) -> Result<()> {
+    TAP.with_borrow_mut(|tap| {
+        if let Some(frames) = tap {
+            frames.push((stream, frame.clone()));
+        }
+    });
+    stream.check(frame, level)
+}
+
 /// One end, and what it has sent that has not arrived.
 pub struct End {
     pub node: usize,
@@ -136,6 +153,7 @@ impl End {
 pub struct Link {
     /// The dialler's, then the listener's.
     pub ends: [End; 2],
+    pub level: Level,
     /// Nothing moves on a link that is silent, but neither session knows.
     pub is_silent: bool,
     /// An error ends a connection, so it must never be heard again.
@@ -155,6 +173,7 @@ impl Link {
                 let Some(frame) = sender.session.next_control(now)? else {
                     return Ok(false);
                 };
+                leave(Stream::Control, &frame, self.level)?;
                 sender.control.push_back(frame);
             }
             Step::TakeJob => {
@@ -174,6 +193,7 @@ impl Link {
                     return Ok(false);
                 };
                 let (frame, rest) = job.run()?;
+                leave(Stream::Bulk, &frame, self.level)?;
                 match &mut sender.pooled {
                     Some(pooled) => pooled.unsent.push_back(frame),
                     None => sender.bulk.push_back(frame),
@@ -202,6 +222,7 @@ impl Link {
                 let Some(frame) = sender.channel.next_frame()? else {
                     return Ok(false);
                 };
+                leave(Stream::Strict, &frame, self.level)?;
                 sender.strict.push_back(frame);
             }
             Step::DeliverStrict => {
@@ -214,6 +235,7 @@ impl Link {
                 let Some(frame) = sender.blobs.next_control(now) else {
                     return Ok(false);
                 };
+                leave(Stream::BlobControl, &frame, self.level)?;
                 sender.blob_control.push_back(frame);
             }
             Step::DeliverBlobControl => {
@@ -227,6 +249,7 @@ impl Link {
                 let Some(frame) = sender.session.next_blob_data(&sender.blobs, now)? else {
                     return Ok(false);
                 };
+                leave(Stream::BlobData, &frame, self.level)?;
                 sender.blob_data.push_back(frame);
             }
             Step::DeliverBlobData => {
@@ -248,6 +271,7 @@ impl Link {
                 let Some(frame) = sender.session.next_parcel(now)? else {
                     return Ok(false);
                 };
+                leave(Stream::Parcels, &frame, self.level)?;
                 sender.parcels.push_back(frame);
             }
             Step::DeliverParcel => {
