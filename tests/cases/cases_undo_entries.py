@@ -14,7 +14,6 @@ def work_apart(f, schema, on_tablet, on_depot):
     return depot
 
 
-@expected_failure
 @case("loss", "UNDO-500")
 def lost_update_is_listed_again_when_the_delete_of_its_row_is_undone(f):
     depot = work_apart(f, STOCK, "UPDATE stock SET note = 'cracked' WHERE id = 1", ["UPDATE stock SET note = 'sound' WHERE id = 1"])
@@ -46,7 +45,6 @@ def overwrite_and_delete(f, using):
     f.expect("cracked" in entries(depot), f"kept-or-listed: nobody has seen the late value, and the lists have {entries(depot)}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-500")
 def late_update_of_a_rewritten_column_is_listed_after_a_later_update_and_a_delete(f):
     overwrite_and_delete(f, "note || id")

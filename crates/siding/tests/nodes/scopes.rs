@@ -3,7 +3,8 @@
 use siding_fleet::Node;
 
 use crate::support::{
-    SCOPED_SCHEMA, Sql, assert_identical, assert_sound, enrol, fleet, found, link_to, wait_until,
+    SCOPED_SCHEMA, Sql, assert_identical, assert_sound, back_up_if_awaited, enrol, fleet, found,
+    link_to, wait_until,
 };
 
 const ROWS: &str = "
@@ -210,7 +211,10 @@ fn scoping_a_table_that_has_rows_works_or_says_what_to_do() {
     );
     let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
     match depot.send("SELECT siding.set_scope_column('t', 'region')") {
-        Ok(_) => tablet.eventually("TABLE t", &["1"]),
+        Ok(_) => {
+            wait_until(|| back_up_if_awaited(&depot));
+            tablet.eventually("TABLE t", &["1"]);
+        }
         Err(error) => assert!(error.as_db_error().unwrap().hint().is_some(), "{error:?}"),
     }
     depot.expect("TABLE t", &["1", "2"]);
@@ -229,6 +233,7 @@ fn a_tablet_is_sent_no_values_of_other_scopes_although_the_rows_were_loaded_befo
         let depot = found(&fleet, LOAD);
         let early = has_tablet.then(|| enrol(&fleet, "early", &depot, &["3"]));
         depot.run("SELECT siding.set_scope_column('defects', 'region')");
+        back_up_if_awaited(&depot);
         depot.run("SELECT siding.set_scope_parent('readings', 'defect')");
         let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["3"]);
         tablet.expect(

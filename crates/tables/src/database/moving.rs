@@ -1,5 +1,6 @@
 //! Taking closed rows to their scopes: the roll call, the move and its rescue. `derive/closing.rs` has the idea.
 
+pub(crate) mod claims;
 pub(crate) mod former_spares;
 pub(crate) mod forwarding;
 pub(crate) mod itinerary;
@@ -56,7 +57,7 @@ impl Database {
 
     /// Takes in that a backup has been kept, and moves the closed rows that have waited for it, unless they are many.
     pub fn follow_backup(&self) {
-        self.checker.tend_closed_rows(Occasion::AfterMerge);
+        self.checker.tend_closed_rows(Occasion::AfterBackup);
     }
 
     /// Before a login: puts back the rows that a release has taken away, if a crash or catching up has kept that from being done.

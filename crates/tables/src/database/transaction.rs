@@ -23,7 +23,7 @@ mod dumped_children;
 mod load;
 mod local_tables;
 mod locking;
-mod masked_values;
+pub(crate) mod masked_values;
 mod merged_rows;
 mod merges;
 mod numbering;
@@ -61,7 +61,7 @@ pub use copies::{Copying, Flow, Showing};
 pub use locking::{Locked, LockedRow};
 pub(crate) use merges::LocalCommits;
 pub use rows::SetColumns;
-pub use undo::unknown_transaction;
+pub use undo::{Undo, unknown_transaction};
 
 use self::commit::Sweep;
 use self::constraints::{Check, Timing};
@@ -152,8 +152,7 @@ struct State {
     dismissed: Vec<(Tick, Dismissal)>,
     /// The rows that it has deleted along with the one for which they were set aside.
     hidden_deletes: BTreeMap<siding_store::RowId, (Tick, set_aside::Cause)>,
-    /// The records of what it has [undone](crate::derive::undone).
-    undone: BTreeMap<siding_store::RowKey, (Tick, undo::Record)>,
+    undone: undo::UndoRecords,
     /// Those whose state the commit must take to other nodes.
     sequences: BTreeSet<Oid>,
     restarts: Vec<(Tick, Oid, Restart)>,
@@ -170,6 +169,8 @@ struct State {
     urgency: priority::Urgency,
     /// The rows that had changed when it locked them, each with the store's sequence number at that time.
     followed_rows: BTreeMap<siding_store::RowId, u64>,
+    /// The rows that its queries have locked `FOR UPDATE`.
+    held_for_update: Vec<siding_store::RowId>,
     /// Whether the commit leaves work for the checker, as a merge does: a conflict, or a child that has to move.
     keeps_notes: bool,
     /// Whether the node is in a fleet with others, once that has been asked.
@@ -422,7 +423,7 @@ impl Transaction {
         state.dismissed.retain(|(at, _)| *at < tick);
         state.hidden_deletes.retain(|_, (at, _)| *at < tick);
         state.rescoping.private_writes.retain(|it| it.tick < tick);
-        state.undone.retain(|_, (at, _)| *at < tick);
+        state.undone.roll_back(tick);
         self.reader.dismissed_updates.lock().roll_back(tick);
         state.restarts.retain(|(at, ..)| *at < tick);
         state.timing = savepoint.timing.clone();
@@ -441,6 +442,7 @@ impl Transaction {
         if std::mem::replace(&mut self.state.lock().is_over, true) {
             return;
         }
+        self.pass_on_locks_for_update(is_committed);
         // First, since freeing a large transaction's memory takes a while.
         self.release_locks_from(0);
         self.release_schema();

@@ -76,7 +76,7 @@ impl Transaction {
         }
         let is_there = self.hold_parent(link, key, Wait::Block)?.is_some();
         match (self.sees_parent(link, key)?.unwrap_or(is_there), is_there) {
-            (false, _) => Ok(false),
+            (false, _) => self.require_held_rows_in(link.parent.oid).map(|()| false),
             (true, false) => Err(concurrent("update")),
             (true, true) => {
                 self.remember_parent(key.to_vec(), None);
@@ -116,7 +116,10 @@ impl Transaction {
         let latest = self.latest();
         let parents = latest.parents(&link, &key)?;
         if parents.is_empty() {
-            return Ok(None);
+            return match self.sees_parent(&link, &key)? {
+                Some(true) => Err(concurrent("update")),
+                _ => Ok(None),
+            };
         }
         // If the parent has no place yet, the commit will say why.
         let mut locator = Locator::new(&catalog, &latest, KnownParents::default());

@@ -6,6 +6,7 @@
 //! names of now, and shows the text rewritten.
 
 mod labels;
+mod partitions;
 mod views;
 mod walk;
 
@@ -118,6 +119,9 @@ impl Catalog {
         let object = self.objects.get(oid);
         let spelling: Option<Vec<Mention>> =
             object.and_then(|it| stored::field(&it.cells, spelling_of(cell)));
+        if spelling.is_none() && self.may_be_stored_bare(oid) {
+            return self.named_by_old_default(sql);
+        }
         let is_meant = |it: &Mention| match self.objects.any(it.oid) {
             Some(Definition::Enum(_) | Definition::Domain(_) | Definition::Composite(_)) => {
                 let qualified = format!("{}.{}", it.schema, it.name);
@@ -130,10 +134,33 @@ impl Catalog {
         mentions.map(|it| it.oid).collect()
     }
 
+    /// Format 4 stored the default of a function's parameter with no spelling, and with no schemas in its names.
+    fn named_by_old_default(&self, sql: &str) -> Vec<Oid> {
+        let is_named = |it: &&Definition| match it {
+            Definition::Enum(_)
+            | Definition::Domain(_)
+            | Definition::Composite(_)
+            | Definition::Function(_) => has_whole_name(sql, it.heading().name),
+            _ => false,
+        };
+        (self.objects.all().filter(is_named).map(Definition::oid)).collect()
+    }
+
     /// Whether stored calls of this function may lack its schema, as all did in format 4.
     pub fn may_be_stored_bare(&self, function: Oid) -> bool {
         let object = self.objects.get(function);
         object.is_some_and(|it| it.cells.contains_key(&stored::OF_FORMAT_4))
+    }
+
+    /// Those functions of this name, in all schemas.
+    pub fn functions_stored_bare(&self, name: &str) -> impl Iterator<Item = &Arc<Function>> {
+        let namesakes = self
+            .function_names
+            .values()
+            .filter_map(move |it| it.get(name));
+        namesakes
+            .flatten()
+            .filter(|it| self.may_be_stored_bare(it.oid))
     }
 
     fn spell_expressions(&self, sql: &str, table: Option<Oid>) -> Vec<Mention> {
@@ -243,13 +270,9 @@ impl Catalog {
                     .map(|it| (it.oid, it.name.clone()))
                     .collect(),
             ),
-            (Some(Relation::View(view)), _) => (
-                view.schema,
-                &view.name,
-                (0..)
-                    .zip(view.query.columns.iter().map(|(name, _)| name.clone()))
-                    .collect(),
-            ),
+            (Some(Relation::View(view)), _) => {
+                (view.schema, &view.name, self.members_of_view(view))
+            }
             (Some(Relation::Sequence(sequence)), _) => {
                 (sequence.schema, &sequence.name, Vec::new())
             }
@@ -293,15 +316,19 @@ impl Catalog {
             .objects
             .get(oid)
             .and_then(|it| stored::field::<Vec<Mention>>(&it.cells, spelling_of(cell)));
-        let change = |then: Mention| {
+        let change = |mut then: Mention| {
             let kind = match self.objects.any(then.oid) {
                 Some(definition) => definition.heading().kind,
                 None if self.relation_of_row_type(then.oid).is_some() => ObjectKind::Composite,
                 None => ObjectKind::Schema,
             };
+            let now = self.mention(then.oid)?;
+            if kind == ObjectKind::View {
+                then.follow_kind_of_view(&now);
+            }
             Some(Change {
                 kind,
-                now: self.mention(then.oid)?,
+                now,
                 records: self.record_members(then.oid),
                 data_type: self.type_of_values(then.oid),
                 primary_key: self.primary_key_of(then.oid),
