@@ -14,8 +14,8 @@
 
 **Second fix.** `citext` compared without case although its schema was off the path. A value carries its way of comparing, so the binder now casts what is compared to `text` (`query/src/bind/citext.rs`).
 Stored SQL has no search path, and there a bare operator stays that of `citext`. So what earlier releases stored keeps its meaning, and new SQL gets its casts written out (`sql/src/ddl/citext.rs`).
-Nothing is hidden during a restore, which [relies on that](driver-2-a-dump-made-citext-case-sensitive.md). `citext_compares_by_the_path_of_whoever_wrote_the_comparison` tries 23 forms against PostgreSQL, under both paths for author and reader.
+Nothing is hidden during a restore, which [relies on that](driver-2-a-dump-made-citext-case-sensitive.md). `citext_compares_by_the_path_of_whoever_wrote_the_comparison` tries 25 forms against PostgreSQL, under both paths for author and reader.
 
 **Not chosen.** Writing `OPERATOR(pg_catalog.=)` has no place in `IN`, `BETWEEN`, `CASE` or `NULLIF`. Refusing such definitions would stop migrations that PostgreSQL runs.
 
-**What is left.** A stored `USING` has no operand to cast, and nor has a literal that is compared with a subquery or an array of `citext`. In a view that is made off the path those ignore case.
+**Cost.** `USING` has no operand to cast, so a view or a bound body that joins two `citext` columns so is refused off the path.

@@ -102,7 +102,8 @@ COMPARISONS = ["c = 'a'", "'a' <> c", "c = d", "c < 'a'", "c LIKE 'a'", "c ~ 'a'
                "c IS DISTINCT FROM d", "nullif(c, 'a') IS NULL", "CASE c WHEN 'a' THEN true ELSE false END", "(c, 1) = (d, 1)", "c = ANY (ARRAY[d])",
                "ARRAY[c] = ARRAY[d]", "c OPERATOR(extensions.=) 'a'", "coalesce(c, d) = 'a'"]
 OF_QUERIES = ["c IN (SELECT d FROM codes)", "(c, 1) IN (SELECT d, 1 FROM codes)", "(SELECT min(x)::text FROM unnest(ARRAY[d, 'B']) x) = 'a'",
-              "(SELECT count(DISTINCT x) FROM unnest(ARRAY[c, d]) x) = 1"]
+              "(SELECT count(DISTINCT x) FROM unnest(ARRAY[c, d]) x) = 1", "'a' IN (SELECT c FROM codes)", "'a' = ANY (ARRAY[c])",
+              "('a', 1) IN (SELECT c, 1 FROM codes)"]
 
 
 @case("wrong", "DRIVER-408")
@@ -121,7 +122,7 @@ def citext_compares_by_the_path_of_whoever_wrote_the_comparison(f):
         reads += [f"TABLE view_{number}", f"SELECT made_{number}, bound_{number}(), late_{number}() FROM codes"]
     for path in paths:
         statements += [f"SET search_path = {path}", "TRUNCATE codes, log", "INSERT INTO codes VALUES ('A', 'a')", *reads, "TABLE log",
-                       *(f"SELECT {it} FROM codes" for it in [*COMPARISONS, *OF_QUERIES, "'a' IN (SELECT c FROM codes)", "'a' = ANY (ARRAY[c])"]),
+                       *(f"SELECT {it} FROM codes" for it in COMPARISONS + OF_QUERIES),
                        "SELECT count(*) FROM codes JOIN (SELECT d AS c FROM codes) other USING (c)"]
     same_as_postgresql(f, *statements)
 
@@ -133,3 +134,11 @@ def function_of_an_extension_off_the_path_is_found_unless_it_has_a_namesake(f):
             "CREATE VIEW shown AS SELECT unaccent('É')", "CREATE TABLE words (word text DEFAULT unaccent('É'))",
             "CREATE FUNCTION own.unaccent(text) RETURNS text RETURN 'own'", ("SELECT unaccent('É')", "ERROR 42883"),
             ("TABLE shown", "E"), ("INSERT INTO words DEFAULT VALUES RETURNING word", "E"))
+
+
+@case("wrong", "DRIVER-408")
+def view_cannot_join_using_citext_that_is_off_the_path(f):
+    view = "CREATE VIEW pairs AS SELECT count(*) FROM codes a JOIN codes b USING (c)"
+    session(f, "CREATE SCHEMA extensions", "CREATE EXTENSION citext SCHEMA extensions", "CREATE TABLE codes (c extensions.citext)",
+            "INSERT INTO codes VALUES ('A'), ('a')", (view, "ERROR 0A000"), "SET search_path = public, extensions", view,
+            "RESET search_path", "CREATE VIEW again AS TABLE pairs", ("TABLE again", "4"))

@@ -90,6 +90,8 @@ pub struct Uses {
     pub reads_indirectly: bool,
     /// Whether it reads a relation that is computed, such as `pg_class`.
     pub reads_catalogs: bool,
+    /// Whether it has a USING that compares `citext` with case, since the search path lacks its schema.
+    pub joins_citext_as_text: bool,
     /// Whether the node held every scope, if the plan depends on that.
     pub held_everything: Option<bool>,
     /// The functions in FROM and the operands of `.*` that give the rows of a table: the [place](crate::record_offset) of each, and the table.

@@ -173,6 +173,19 @@ impl Prepared {
         &self.bound.uses.row_functions
     }
 
+    /// Fails if the statement would mean something else once it is kept in the schema.
+    pub fn check_storable(&self) -> Result<()> {
+        if self.bound.uses.joins_citext_as_text {
+            let error = siding_values::Error::unsupported(
+                "storing a join USING a citext column while the extension is off the search path",
+            );
+            return Err(error.with_hint(
+                "Write the join with ON, or put the extension's schema on the search path.",
+            ));
+        }
+        Ok(())
+    }
+
     pub fn calls(&self) -> &crate::Calls {
         &self.bound.uses.calls
     }

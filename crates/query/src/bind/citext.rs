@@ -89,11 +89,32 @@ impl Binder<'_> {
     }
 
     /// For the columns of USING.
-    pub(super) fn as_path_compares(&self, operand: Expr) -> Result<Expr> {
-        if self.hides_citext() {
-            self.citext_as_text(operand)
-        } else {
-            Ok(operand)
+    pub(super) fn as_path_compares(&mut self, mut columns: [Expr; 2]) -> Result<[Expr; 2]> {
+        // With any other type the operator is that of `text` anyway.
+        if columns.iter().all(|it| it.ty.base().is(&Type::CITEXT)) && self.hides_citext() {
+            self.uses.joins_citext_as_text = true;
+            columns = [
+                self.citext_as_text(columns[0].clone())?,
+                self.citext_as_text(columns[1].clone())?,
+            ];
+        }
+        Ok(columns)
+    }
+
+    /// For `left`, which is compared with the rows of a subquery or the elements of an array. Those have no place for a cast,
+    /// so if they are `citext` a literal takes it.
+    pub(super) fn note_compared_with_many(
+        &self,
+        operator: &ast::Name,
+        (written, left): (&ast::Expr, &Expr),
+        many: &Type,
+    ) {
+        if left.ty.is_unknown()
+            && many.base().is(&Type::CITEXT)
+            && operator.schema.is_none()
+            && self.keeps_citext_out(operator)
+        {
+            self.host.note_citext_as_text(written);
         }
     }
 

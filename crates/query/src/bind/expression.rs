@@ -175,6 +175,9 @@ impl Binder<'_> {
                 array,
             } => {
                 let operands = [self.expression(left)?, self.expression(array)?];
+                if let Some(element) = operands[1].ty.base().element() {
+                    self.note_compared_with_many(operator, (left, &operands[0]), &element);
+                }
                 let [mut left, array] = self.for_schema_of(operator, operands)?;
                 let element = array.ty.base().element();
                 if self.keeps_citext_out(operator)

@@ -123,12 +123,8 @@ impl Binder<'_> {
             self.depend_on_column(&left);
             self.depend_on_column(&right);
             let ty = shared_type([&left.expr.ty, &right.expr.ty].into_iter(), "JOIN/USING")?;
-            conditions.push(Expr::binary(
-                "=",
-                self.as_path_compares(left.expr.clone())?,
-                self.as_path_compares(right.expr.clone())?,
-                self,
-            )?);
+            let [one, other] = self.as_path_compares([left.expr.clone(), right.expr.clone()])?;
+            conditions.push(Expr::binary("=", one, other, self)?);
             let convert = |column: Column| match column.expr.ty == ty {
                 true => Ok(column),
                 false => column

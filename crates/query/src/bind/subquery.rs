@@ -126,7 +126,8 @@ impl Binder<'_> {
             .into_iter()
             .map(|column| column.expr)
             .collect();
-        for (written, right) in written.iter().zip(&mut right) {
+        for ((written, left), right) in written.iter().zip(&left).zip(&mut right) {
+            self.note_compared_with_many(operator, (written, left), &right.ty);
             if super::collation::explicit(written).is_some() {
                 *right = right.clone().collate(None, false);
             }

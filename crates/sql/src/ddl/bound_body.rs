@@ -92,6 +92,7 @@ impl Runner {
             while !plan.lock(self)? {
                 plan = Prepared::new(self, statement, parameters)?;
             }
+            plan.check_storable()?;
             all.extend(plan.dependencies());
             calls.extend(plan.calls().clone());
         }

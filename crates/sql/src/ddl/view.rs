@@ -139,6 +139,7 @@ impl Runner {
         while !plan.lock(self)? {
             plan = Prepared::new(self, &statement, &Parameters::default())?;
         }
+        plan.check_storable()?;
         let mut common_tables = written.with.iter().flat_map(|with| &with.tables);
         if common_tables.any(|table| !matches!(table.statement, DataStatement::Query(_))) {
             bail!(
