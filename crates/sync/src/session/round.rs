@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
+use siding_crdt::{Feature, Level};
 use siding_store::{NodeId, NodeRole, ScopeSet, Snapshot, Store, without_hidden};
 
 use crate::authority::scopes_of_visitor;
@@ -95,11 +96,11 @@ impl Permissions {
             .intersection(&ours.write)
             .intersection(&theirs.write);
         let peer_may_go_back = authority.may_go_back(peer);
-        let keep = if is_peer_trusted {
-            ours.read.clone()
-        } else {
-            ours.read.union(&ScopeSet::Only(hidden.clone()))
-        };
+        let outgoing = ScopeSet::Only(replica.outgoing_scopes(&snapshot));
+        let mut keep = ours.read.union(&outgoing);
+        if !is_peer_trusted {
+            keep = keep.union(&ScopeSet::Only(hidden.clone()));
+        }
         let may_hand_over =
             !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
         ours.read = new_scopes_first(&snapshot, ours.read, &theirs.read)?;
@@ -149,6 +150,9 @@ pub(crate) struct RoundSetting {
     pub replica: Arc<Replica>,
     pub peer: NodeId,
     pub permissions: Permissions,
+    pub level: Level,
+    /// The enabled features that the peer is too old for. With any, it is sent nothing.
+    pub withheld_for: Vec<Feature>,
     pub follows: bool,
     pub is_alone: bool,
     /// Whether the peer may send batches in this round.
@@ -276,6 +280,7 @@ impl Round {
                 is_over_quota: setting.is_over_quota,
                 staged,
                 resume: resume_point,
+                features: setting.withheld_for.clone(),
             }),
             peer_terms: None,
             resumption: None,
@@ -427,7 +432,8 @@ impl Round {
 
     fn compare(&mut self, terms: Option<Terms>, turn: Turn) -> Result<Option<Body>> {
         match (terms, &self.peer_terms) {
-            (Some(terms), None) if terms.scopes == self.scopes => {
+            (Some(mut terms), None) if terms.scopes == self.scopes => {
+                terms.has_room &= self.setting.withheld_for.is_empty();
                 self.resumption = self.plan_resumption(&terms)?;
                 if terms.resume.is_some() && self.resumption.is_none() {
                     self.is_void = true;
@@ -470,6 +476,7 @@ impl Round {
                 resumed = resumption.frames;
             }
             let opening = Opening {
+                level: self.setting.level,
                 scopes: self.scopes_to_send(&reads),
                 peer_applies: self
                     .scopes_to_send(&applies.unwrap_or(reads.clone()).intersection(&reads)),
@@ -530,7 +537,13 @@ impl Round {
         let comparison = self.comparison.as_ref().expect("the terms come first");
         let snapshot = &comparison.set().shared.snapshot;
         let scopes = self.scopes_to_send(&terms.reads);
-        Resumption::plan(batch, point, self.number, snapshot, &scopes)
+        Resumption::plan(
+            batch,
+            point,
+            (self.number, self.setting.level),
+            snapshot,
+            &scopes,
+        )
     }
 
     /// The rest of the batch that is resumed, if the comparison is not over yet.
@@ -538,6 +551,7 @@ impl Round {
         let frames = std::mem::take(&mut self.resumption.as_mut()?.frames);
         (!frames.is_empty()).then(|| Job {
             demand: Demand::default(),
+            level: self.setting.level,
             work: Work::Made(frames, None),
         })
     }
@@ -643,7 +657,12 @@ impl Round {
                     .offer((&sender.scopes, &permissions.keep), &self.receiver)?,
             );
             let bundles = self.passer.bundles(&sender.scopes, &self.receiver)?;
-            if !bundles.is_empty() {
+            if !bundles.is_empty()
+                && !self
+                    .setting
+                    .replica
+                    .stages_feature_beyond(self.setting.level)
+            {
                 sender.bundles.queue.extend(bundles);
                 (self.setting.replica.wake)();
             }
@@ -761,8 +780,7 @@ impl Round {
             return;
         };
         let snapshot = replica.store.snapshot();
-        let is_salvaged =
-            || snapshot.replacement().is_ok_and(|it| it != 0) && !replica.store.needs_salvage();
+        let is_salvaged = || replica.reassignment.may_be_torn() && !replica.store.needs_salvage();
         if is_within(snapshot.holdings(), &permissions.reads)
             || !(self.receiver.is_holding_back() || is_salvaged())
         {
@@ -772,9 +790,10 @@ impl Round {
             return;
         };
         let is_handing_over = self.is_handing_over() && !sender.is_held_back;
+        let outgoing = replica.outgoing_scopes(&snapshot);
         lost.retain(|scope| {
             let will_go = is_handing_over && sender.scopes.contains(*scope);
-            !permissions.reads.contains(*scope) && !will_go
+            !permissions.reads.contains(*scope) && !will_go && !outgoing.contains(scope)
         });
         replica.hide_scopes(lost);
     }
