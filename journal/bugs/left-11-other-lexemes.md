@@ -11,4 +11,5 @@ Every upgrade derives all index keys again, and 0.6.0 is the last release for wh
 
 **Not chosen.** Most stemming crates follow Snowball 3, which is newer than PostgreSQL 15's. `tantivy-stemmers` has 2.2, but would bring a tokenizer's interface and two crates of Unicode profiles for the sake of two functions.
 
-**Tests.** `--case LEFT-11`, which compares 24,000 random words of each seed with PostgreSQL.
+**Tests.** `--case LEFT-11`, which compares 24,000 random words of each seed with PostgreSQL. Seed 8 found one more difference, which is mended: the dots of `a-b-..` were taken for a path.
+None of 54,270 French, 77,220 Finnish and 98,843 Arabic words differs now. They are from Debian's translations and Snowball's vocabularies.

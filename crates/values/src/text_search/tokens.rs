@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use super::vector::LEXEME_BYTES_MAX;
-use super::{eat, eat_while, is_letter, is_letter_or_digit};
+use super::{eat_while, is_letter, is_letter_or_digit};
 
 /// As much of a token's type as makes a difference.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -133,8 +133,9 @@ impl<'a> Tokens<'a> {
                     ]);
                 }
                 // A hyphen after the last part is not the sign of a number.
-                if !eat(&mut self.rest, '-') {
-                    self.parts.pop_back();
+                match self.rest.strip_prefix('-') {
+                    Some(rest) if rest.starts_with(is_letter_or_digit) => self.rest = rest,
+                    _ => _ = self.parts.pop_back(),
                 }
             }
             Kind::Tag => {
