@@ -11,6 +11,7 @@ pub(crate) mod mutual_mending;
 pub(crate) mod placement;
 pub(crate) mod releases;
 pub(crate) mod restrictions;
-mod retirement;
+pub(crate) mod retirement;
+pub(crate) mod safety;
 pub(crate) mod standing;
 pub(crate) mod wipe;

@@ -506,6 +506,7 @@ fn rows_that_were_scoped_late_cannot_be_fetched_once_they_are_inserted_again() {
     crate::thefts::scope_as_0_3_0_did(&mut depot, "region", 3..=7);
     thief.wait_for_sync().unwrap();
     depot.run("SELECT siding.set_scope_parent('readings', 'defect')");
+    back_up_if_awaited(&depot);
     thief.wait_for_sync().unwrap();
     fetch(&mut thief, &rows[0]);
     thief.expect(READINGS, &["1"]);

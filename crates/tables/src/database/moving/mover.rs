@@ -12,6 +12,7 @@ use siding_store::{NodeId, ScopeSet};
 use siding_values::Result;
 
 use super::roll_call;
+use super::safeguard::{Safeguard, has_second_depot};
 use crate::database::Database;
 use crate::database::transaction::Isolation;
 use crate::database::upkeep::Upkeep;
@@ -29,6 +30,11 @@ const ROWS_AFTER_MERGE_MAX: usize = 10_000;
 const LOCK_PATIENCE_AFTER_MERGE: Duration = Duration::from_millis(200);
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 
+/// How long it waits for a second depot to say that it has the rows.
+const VOUCHER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long the end of a backup waits for an attempt that is under way.
+const TURN_PATIENCE_AFTER_BACKUP: Duration = Duration::from_secs(10);
+
 /// Rows can stay closed for weeks. After an attempt that was not brief and has left some, the next waits in proportion.
 const BRIEF_ATTEMPT: Duration = Duration::from_millis(100);
 const REST_PER_ATTEMPT: u32 = 4;
@@ -37,6 +43,8 @@ const REST_PER_ATTEMPT: u32 = 4;
 pub(crate) enum Occasion {
     /// A merge is waiting to be acknowledged, so `siding.wait_for_sync` covers what is done now.
     AfterMerge,
+    /// The same for `siding backup`, which is rare enough to end a rest.
+    AfterBackup,
     AtLeisure,
 }
 
@@ -46,6 +54,8 @@ pub(crate) enum Progress {
     Done,
     /// It is up to other nodes.
     Waiting,
+    /// It is up to the operator, who must make a backup.
+    NeedsBackup,
     /// It should be tried again soon, even if the store does not change.
     PutOff,
 }
@@ -58,6 +68,7 @@ pub(crate) struct Mover {
     is_large: AtomicBool,
     /// A member that was awaited at the last attempt. While it still is, a merge need not look at the 3,000 others.
     awaited: Mutex<Option<NodeId>>,
+    pub safeguard: Safeguard,
 }
 
 impl Mover {
@@ -74,15 +85,19 @@ impl Mover {
         {
             return Ok(Progress::Waiting);
         }
-        if occasion == Occasion::AfterMerge && self.is_large.load(Ordering::Relaxed) {
+        if occasion != Occasion::AtLeisure && self.is_large.load(Ordering::Relaxed) {
             return Ok(Progress::PutOff);
         } else if occasion == Occasion::AfterMerge && self.is_still_waiting(&stored)? {
             return Ok(Progress::Waiting);
         }
         let began = Instant::now();
-        let turn = self.resting_until.try_lock_for(BRIEF_ATTEMPT);
-        let Some(mut resting_until) = turn.filter(|until| until.is_none_or(|it| it <= began))
-        else {
+        let turn = if occasion == Occasion::AfterBackup {
+            self.resting_until.try_lock_for(TURN_PATIENCE_AFTER_BACKUP)
+        } else {
+            let turn = self.resting_until.try_lock_for(BRIEF_ATTEMPT);
+            turn.filter(|until| until.is_none_or(|it| it <= began))
+        };
+        let Some(mut resting_until) = turn else {
             return Ok(Progress::PutOff);
         };
         let outcome = match self.attempt(database, occasion) {
@@ -112,6 +127,7 @@ impl Mover {
 
     fn attempt(&self, database: &Arc<Database>, occasion: Occasion) -> Result<Progress> {
         let interrupt = database.checker.interrupt();
+        roll_call::become_caller(database.store())?;
         let stored = database.store().snapshot();
         let tables = self.answered_tables(database, &stored)?;
         if tables.is_empty() {
@@ -121,9 +137,11 @@ impl Mover {
         let is_large = rows.nth(ROWS_AFTER_MERGE_MAX).is_some();
         self.is_large.store(is_large, Ordering::Relaxed);
         let patience = match occasion {
-            Occasion::AfterMerge if is_large => return Ok(Progress::PutOff),
+            Occasion::AfterMerge | Occasion::AfterBackup if is_large => {
+                return Ok(Progress::PutOff);
+            }
             Occasion::AfterMerge => LOCK_PATIENCE_AFTER_MERGE,
-            Occasion::AtLeisure => LOCK_PATIENCE,
+            Occasion::AfterBackup | Occasion::AtLeisure => LOCK_PATIENCE,
         };
         // Rows that cannot move must not cost the writers a lock at every attempt.
         let snapshot = &Snapshot::committed(stored.clone(), interrupt, None);
@@ -140,7 +158,22 @@ impl Mover {
                 .any(|it| tables.iter().any(|parent| parent.oid == it.oid))
         };
         let answered = self.answered_tables(database, &database.store().snapshot())?;
-        let tables = Vec::from_iter(answered.into_iter().filter(descends));
+        let mut tables = Vec::from_iter(answered.into_iter().filter(descends));
+        let answered_count = tables.len();
+        let safe = self
+            .safeguard
+            .keep_safe(database, &mut tables, VOUCHER_PATIENCE)?;
+        let progress = if tables.len() == answered_count {
+            Progress::Done
+        } else if has_second_depot(database)? {
+            // Nothing changes here when that has the rows.
+            Progress::PutOff
+        } else {
+            Progress::NeedsBackup
+        };
+        if tables.is_empty() {
+            return Ok(progress);
+        }
 
         let connection = database.connect();
         connection.interrupt().set_lock_timeout(Some(patience));
@@ -152,8 +185,8 @@ impl Mover {
         // A rule may have been taken back meanwhile, and been given again.
         let mut answered = self.answered_tables(database, &database.store().snapshot())?;
         answered.retain(|table| tables.iter().any(|locked| locked.oid == table.oid));
-        transaction.commit_move(&answered)?;
-        Ok(Progress::Done)
+        transaction.commit_move(&answered, safe)?;
+        Ok(progress)
     }
 
     /// The tables whose closed rows no other member writes any more.
