@@ -22,7 +22,7 @@ The author's table lock, its search for commits that had raced with the merge, a
 | Edits in the global scope always have another author | Reasoned. Every fleet would pay for it, and lanes there could no longer [pass a half](lane-ties.md). |
 | **A run that has been overtaken edits that table's scoped rows under another author** | Chosen (`derive/overtaken.rs`). The merge says so before it shows any successor. |
 
-**The author's copy stays until the write is safe.** If the author lacks the new scope, the forwarded write is on one depot alone. So the old row is left to the mover, and the claim is kept. A restored depot gets both again, and forwards anew.
+**The author's copy stays until the write is safe.** If the author lacks the new scope, the forwarded write is on one depot alone. So the old row and the claim are kept until two depots have it, or one and its backup. A restored depot gets both again, and forwards anew.
 The price is that the entry outlasts the forwarding, until the next backup if there is one depot.
 
 ## What stays listed, and why
@@ -39,3 +39,4 @@ To refuse it is to refuse the restored tablet.
 - **Every node claims its own cells of such a row.** The move's delete leaves marks for the edits that live on in the successor. When a late write came, the mover claimed those marks, and they ended a tally there: 98 of a sum were lost.
   No directed case showed it, and the first seed of the random one did. Marks are now claimed only from the row as it was before the move.
 - **`was_seen_by_delete` tells what a forwarded delete has seen.** It takes a cell at its author's own dot for unseen, and the mover is often that author.
+- **The mover will take such an old row away once it is safe.** It takes only closed rows, and a row with a NULL scope is open. So the entries stayed for good, in 8 of the first 25 seeds. The claim itself now waits.

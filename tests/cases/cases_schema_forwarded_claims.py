@@ -45,7 +45,10 @@ def add_five(f, depot, tablet):
 @case("wrong", "LIMIT-12")
 def old_copys_addition_is_only_listed_after_a_null_scope_is_filled(f):
     """The row goes to a scope that the tablet lacks. No table has been given a rule."""
-    add_five(f, *old_copy(f, 3))
+    depot, tablet = old_copy(f, 3)
+    add_five(f, depot, tablet)
+    back_up(f, depot)
+    f.expect(until(lambda: not listed(depot), 20), f"no-false-conflict: the write is safe, and the depot lists {listed(depot)}")
 
 
 @case("held")
@@ -67,7 +70,7 @@ def forwarded_addition_outlasts_a_restore_of_the_only_depot(f):
     depot, tablet = old_copy(f, 3)
     back_up(f, depot)
     add_five(f, depot, tablet)
-    f.sync()
+    f.expect(not until(lambda: f.sync() and not listed(tablet), 6), "keeps-a-copy: the tablet has let go of a write that only the depot has")
     restore(f, depot)
     comes_to(f, "counts-once", depot, "SELECT n FROM p", [("5",)])
 

@@ -29,6 +29,7 @@ use crate::derive::StoredSchema;
 use crate::derive::lost_updates::archive;
 use crate::derive::lost_updates::tidying::{self, Tidier};
 use crate::derive::note::Note;
+use crate::derive::overtaken::CLAIMS;
 use crate::errors::from_store;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
@@ -52,6 +53,9 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
 /// How long they are left while compaction is behind, when each look-up would ask many files. A depot's rush and the
 /// compaction after it take up to three minutes.
 const PATIENCE_WITH_COMPACTION: Duration = Duration::from_secs(300);
+
+/// How long other depots are waited for, to say whether they have forwarded writes.
+const SAFETY_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Orphans are looked at after every write, and however many there are, that must take only a small part of a core.
 const REST_PER_REVIEW: u32 = 20;
@@ -244,6 +248,7 @@ impl Work {
                     put_off_at = None;
                 }
             }
+            self.tend_claims(Occasion::AtLeisure);
             self.tend_closed_rows(Occasion::AtLeisure);
             let owes_check = self.ownership.owes_check().unwrap_or(false);
             if owes_check || put_off_at.is_some() || !self.overheard.lock().is_empty() {
@@ -290,7 +295,26 @@ impl Work {
             }));
             self.report(self.rescue_collected_rows());
         }
+        if stored.last_merge_into(CLAIMS) == stored.last_merge() {
+            self.tend_claims(Occasion::AfterMerge);
+        }
         self.tend_closed_rows(Occasion::AfterMerge);
+    }
+
+    fn tend_claims(&self, occasion: Occasion) {
+        let stored = self.store.snapshot();
+        if stored.row_count(CLAIMS) == 0 || *stored.holdings() != ScopeSet::Everything {
+            return;
+        }
+        // Nothing in the store tells when waiting claims become safe.
+        self.bell.ring();
+        if let Some(interpreter) = self.interpreter.get().filter(|it| it.is_ready()) {
+            let _settling = self.settling.lock();
+            self.report(moving::forwarding::tend_claims(
+                &self.store,
+                &|heads| Ok(occasion == Occasion::AtLeisure && interpreter.are_safe(heads, SAFETY_PATIENCE)?),
+            ));
+        }
     }
 
     fn tend_closed_rows(&self, occasion: Occasion) {

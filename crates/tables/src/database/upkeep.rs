@@ -19,7 +19,6 @@ use super::transaction::authorship::check_author_of_default;
 use crate::database::moving::forwarding;
 use crate::derive::closing;
 use crate::derive::flaws::{self, Flaw};
-use crate::derive::overtaken::CLAIMS;
 use crate::errors::from_store;
 use crate::interpreter::Interpreter;
 use crate::read::heirs::Succession;
@@ -68,9 +67,6 @@ pub(crate) struct Upkeep<'a> {
 impl Upkeep<'_> {
     pub fn settle(&self, key: RowKey, draft: &mut WriteSet) -> Result<()> {
         let document = self.snapshot.stored.document(key).map_err(from_store)?;
-        if key.table == CLAIMS {
-            return forwarding::apply_claim(&self.snapshot.stored, key, &document, draft);
-        }
         forwarding::end_entries(&self.snapshot.stored, key, &document, draft)?;
         if document.is_deleted() {
             return crate::conflicts::late_deletes::record(

@@ -85,8 +85,6 @@ pub(crate) fn claim_own_writes<'a>(
     draft.skip_gate();
     // A claim must not arrive before its cells.
     draft.depend_on_everything();
-    // This node may be the depot that is to apply it.
-    draft.keep_notes();
     while !rows.is_empty() {
         let first_rows = std::iter::from_fn(|| rows.pop_first()).take(ROWS_IN_A_RECORD);
         let rows = CellHashes::from_iter(first_rows);

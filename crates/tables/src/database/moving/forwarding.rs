@@ -5,58 +5,115 @@
 //! [a series of its own](crate::derive::overtaken::Editors), so neither ends the other.
 //!
 //! The writes are listed under the old id meanwhile. Forwarding leaves a sign in the successor, and that ends the entries.
+//! An author that lacks the successor's scope would then have no copy. So its claim and its cells stay until the
+//! forwarded writes are safe, and a depot that is restored before that gets both again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use siding_members::{Member, Roster};
 use siding_store::{
-    Cell, ColumnId, Document, RowKey, ScopeId, SeenWrites, Snapshot, Version, WriteSet,
+    Cell, ColumnId, Dependency, Document, RowKey, ScopeId, SeenWrites, Snapshot, Store, Version, WriteSet,
 };
 use siding_values::Result;
 
 use super::claims::{self, Claim};
 use crate::derive::catalog_of;
-use crate::derive::overtaken::FORWARDED;
+use crate::derive::overtaken::{CLAIMS, FORWARDED};
 use crate::errors::{from_members, from_store};
 use crate::schema::scopes;
 
-/// Forwards the writes that the `record` with this `key` claims, as far as its author has the right to them.
-pub(crate) fn apply_claim(
-    stored: &Snapshot,
-    key: RowKey,
-    record: &Document,
-    draft: &mut WriteSet,
-) -> Result<()> {
-    let Some(claim) = Claim::read(stored.fleet(), record) else {
-        return Ok(());
-    };
-    let author = Roster::new(stored).member(claim.author);
-    let Some(author) = author.map_err(from_members)? else {
-        return Ok(());
-    };
-    let mut is_needed_after_a_restore = false;
-    for (old_key, hashes) in &claim.rows {
-        let found = stored.visible_successor(*old_key).map_err(from_store)?;
-        if let Some(new_key) = found
-            && let Some(row) = forward(stored, &author, (new_key, hashes), draft)?
-        {
-            is_needed_after_a_restore |= row.scope().is_none_or(|it| !author.holdings.contains(it));
-            end_entries_of(stored, new_key, &row, draft)?;
-        }
+/// Tells whether these lanes are on two depots, or on one and in its backup.
+pub(crate) type AreSafe<'a> = &'a dyn Fn(&[Dependency]) -> Result<bool>;
+
+/// For a full depot: forwards what is claimed, and ends the claims that are done. Doing so twice does no harm.
+pub(crate) fn tend_claims(store: &Store, are_safe: AreSafe) -> Result<()> {
+    let stored = store.snapshot();
+    let records = stored.rows(CLAIMS).documents();
+    for record in records {
+        let (key, record) = record.map_err(from_store)?;
+        let claim = Claim::read(stored.fleet(), &record);
+        let author = claim.as_ref().map(|it| Roster::new(&stored).member(it.author));
+        let author = author.transpose().map_err(from_members)?.flatten();
+        let Some((claim, author)) = claim.zip(author) else {
+            commit(store, |_, draft| draft.delete(key, &record, &[]).map_err(from_store))?;
+            continue;
+        };
+        commit(store, |now, draft| forward_claim(now, &claim, &author, draft))?;
+        // This is a commit of its own, so that no node waits for the other's scopes.
+        commit(store, |now, draft| {
+            let successors = signed_successors(now, &claim)?;
+            let only_here = writes_only_here(&successors, &author);
+            let is_safe = only_here.is_empty() || are_safe(&only_here)?;
+            for (key, row) in &successors {
+                let may_erase_all = is_safe && !only_here.is_empty();
+                end_entries_of(now, (*key, row), may_erase_all, draft)?;
+            }
+            if is_safe {
+                draft.delete(key, &record, &[]).map_err(from_store)?;
+            }
+            Ok(())
+        })?;
     }
-    if is_needed_after_a_restore {
-        return Ok(());
-    }
-    draft.delete(key, record, &[]).map_err(from_store)
+    Ok(())
 }
 
-/// Writes the cells with these `hashes` to the row `key`, from wherever they are listed. Returns what the row becomes.
+fn commit(store: &Store, write: impl FnOnce(&Snapshot, &mut WriteSet) -> Result<()>) -> Result<()> {
+    let now = store.snapshot();
+    let mut draft = store.draft(&now);
+    draft.skip_gate();
+    write(&now, &mut draft)?;
+    store.commit(draft).map(drop).map_err(from_store)
+}
+
+fn forward_claim(
+    stored: &Snapshot,
+    claim: &Claim,
+    author: &Member,
+    draft: &mut WriteSet,
+) -> Result<()> {
+    for (old_key, hashes) in &claim.rows {
+        if let Some(key) = stored.visible_successor(*old_key).map_err(from_store)? {
+            forward(stored, author, (key, hashes), draft)?;
+        }
+    }
+    Ok(())
+}
+
+/// The successors of the claim's rows that have been forwarded something, which may have deleted them.
+fn signed_successors(stored: &Snapshot, claim: &Claim) -> Result<Vec<(RowKey, Document)>> {
+    let mut rows = Vec::new();
+    for old_key in claim.rows.keys() {
+        match stored.visible_successor(*old_key).map_err(from_store)? {
+            Some(key) => rows.push((key, stored.document(key).map_err(from_store)?)),
+            None => rows.extend(stored.graves_under_other_ids(*old_key).map_err(from_store)?),
+        }
+    }
+    rows.retain(|(_, row)| row.cell(FORWARDED).is_some());
+    Ok(rows)
+}
+
+/// Where the forwarded writes are of which `author` gets no copy.
+fn writes_only_here(successors: &[(RowKey, Document)], author: &Member) -> Vec<Dependency> {
+    let mut last = BTreeMap::new();
+    for cell in successors.iter().flat_map(|(_, row)| row.proven_cells()) {
+        // The sign stays where it is if a later write has been forwarded already, so it does not stand for the others.
+        let is_copy = cell.place.writer != cell.version.author;
+        if is_copy && !author.holdings.contains(cell.scope) {
+            let position = last.entry((cell.scope, cell.place.writer)).or_default();
+            *position = cell.place.position.max(*position);
+        }
+    }
+    let lanes = last.into_iter();
+    Vec::from_iter(lanes.map(|(lane, position)| Dependency::at(lane, position)))
+}
+
+/// Writes the cells with these `hashes` to the row `key`, from wherever they are listed, as far as `author` has the right.
 fn forward(
     stored: &Snapshot,
     author: &Member,
     (key, hashes): (RowKey, &BTreeSet<u128>),
     draft: &mut WriteSet,
-) -> Result<Option<Document>> {
+) -> Result<()> {
     let mut row = stored.document(key).map_err(from_store)?;
     let scope = row.scope().expect("a visible row has a scope");
     let (mut cells, mut blobs) = (Vec::new(), Vec::new());
@@ -76,20 +133,17 @@ fn forward(
         cells.retain(|it| !it.erased);
     }
     let Some(last) = cells.iter().max_by_key(|it| it.version).cloned() else {
-        return Ok(None);
+        return Ok(());
     };
     if !may_write(stored, author, (key, &row), &cells) {
-        return Ok(None);
+        return Ok(());
     }
 
     let files = stored.blob_store();
     let _pins = Vec::from_iter(blobs.iter().map(|(blob, _)| files.pin(*blob)));
     // An attachment's bytes may follow its cell. Those of any other value must go with it.
     if (blobs.iter()).any(|(blob, is_attachment)| !is_attachment && !files.has(blob)) {
-        return Ok(None);
-    }
-    for (blob, _) in blobs.iter().filter(|(blob, _)| files.has(blob)) {
-        draft.copy_blob(*blob, key).map_err(from_store)?;
+        return Ok(());
     }
 
     cells.push(Cell {
@@ -100,6 +154,12 @@ fn forward(
         ..last
     });
     let mut change = Document::from_cells(cells);
+    if change.all_cells().all(|cell| !row.lacks(cell)) {
+        return Ok(());
+    }
+    for (blob, _) in blobs.iter().filter(|(blob, _)| files.has(blob)) {
+        draft.copy_blob(*blob, key).map_err(from_store)?;
+    }
     row.join(change.clone());
     let keep = stored.schema().key_columns(key.table);
     let seen = SeenWrites::of(row.value(ColumnId::DELETED).unwrap_or_default());
@@ -108,8 +168,7 @@ fn forward(
             change.join_cell(cell.erasure(scope, &keep));
         }
     }
-    draft.adopt(key, change).map_err(from_store)?;
-    Ok(Some(row))
+    draft.adopt(key, change).map_err(from_store)
 }
 
 fn is_clients_write(cell: &Cell) -> bool {
@@ -159,14 +218,14 @@ pub(crate) fn end_entries(
     draft: &mut WriteSet,
 ) -> Result<()> {
     if !row.is_deleted() || !key.row.is_born_in(ScopeId::DEPOTS) {
-        return end_entries_of(stored, key, row, draft);
+        return end_entries_of(stored, (key, row), false, draft);
     }
     // Each batch of late writes is listed under a further id, so the successor's may lie any number of steps back.
     let mut earlier = key;
     loop {
         if let Some(found) = stored.visible_successor(earlier).map_err(from_store)? {
             let row = stored.document(found).map_err(from_store)?;
-            return end_entries_of(stored, found, &row, draft);
+            return end_entries_of(stored, (found, &row), false, draft);
         }
         earlier.row = earlier.row.after_steps(u32::MAX).born_in(ScopeId::DEPOTS);
         if stored.document(earlier).map_err(from_store)?.is_empty() {
@@ -175,11 +234,12 @@ pub(crate) fn end_entries(
     }
 }
 
-/// Ends the entries that the row `key` has under other ids, as far as their writes have reached it.
+/// Ends the entries that the row `key` has under other ids, as far as their writes have reached it. Unless those are
+/// known to be safe there, it leaves every author a copy.
 fn end_entries_of(
     stored: &Snapshot,
-    key: RowKey,
-    row: &Document,
+    (key, row): (RowKey, &Document),
+    is_safe: bool,
     draft: &mut WriteSet,
 ) -> Result<()> {
     let (Some(_), Some(scope)) = (row.cell(FORWARDED), row.scope()) else {
@@ -199,7 +259,7 @@ fn end_entries_of(
         let mut staying = BTreeSet::new();
         for cell in grave.proven_cells() {
             if is_listed_value(cell)
-                && (!has_come(cell) || is_authors_only_copy(stored, &grave, cell, scope)?)
+                && (!has_come(cell) || !is_safe && is_authors_only_copy(stored, &grave, cell, scope)?)
             {
                 staying.insert(claims::hash(cell));
             }
@@ -217,8 +277,7 @@ fn is_listed_value(cell: &Cell) -> bool {
     cell.column.is_user() && !cell.erased && !cell.is_mark()
 }
 
-/// Whether to erase `cell` would leave its author with no copy, since that lacks the successor's `scope`. The write
-/// would then be on this depot alone. So it is left to the mover, which takes it to the depots' scope once it is safe.
+/// Whether to erase `cell` would leave its author with no copy, since that lacks the successor's `scope`.
 fn is_authors_only_copy(
     stored: &Snapshot,
     grave: &Document,
