@@ -330,10 +330,10 @@ impl Work {
         self.bell.ring();
         if let Some(interpreter) = self.interpreter.get().filter(|it| it.is_ready()) {
             let _settling = self.settling.lock();
-            self.report(moving::forwarding::tend_claims(
-                &self.store,
-                &|heads| Ok(occasion == Occasion::AtLeisure && interpreter.are_safe(heads, SAFETY_PATIENCE)?),
-            ));
+            self.report(moving::forwarding::tend_claims(&self.store, &|heads| {
+                Ok(occasion == Occasion::AtLeisure
+                    && interpreter.are_safe(heads, SAFETY_PATIENCE)?)
+            }));
         }
     }
 

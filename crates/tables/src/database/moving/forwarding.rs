@@ -12,7 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use siding_members::{Member, Roster};
 use siding_store::{
-    Cell, ColumnId, Dependency, Document, RowKey, ScopeId, SeenWrites, Snapshot, Store, Version, WriteSet,
+    Cell, ColumnId, Dependency, Document, RowKey, ScopeId, SeenWrites, Snapshot, Store, Version,
+    WriteSet,
 };
 use siding_values::Result;
 
@@ -32,13 +33,19 @@ pub(crate) fn tend_claims(store: &Store, are_safe: AreSafe) -> Result<()> {
     for record in records {
         let (key, record) = record.map_err(from_store)?;
         let claim = Claim::read(stored.fleet(), &record);
-        let author = claim.as_ref().map(|it| Roster::new(&stored).member(it.author));
+        let author = claim
+            .as_ref()
+            .map(|it| Roster::new(&stored).member(it.author));
         let author = author.transpose().map_err(from_members)?.flatten();
         let Some((claim, author)) = claim.zip(author) else {
-            commit(store, |_, draft| draft.delete(key, &record, &[]).map_err(from_store))?;
+            commit(store, |_, draft| {
+                draft.delete(key, &record, &[]).map_err(from_store)
+            })?;
             continue;
         };
-        commit(store, |now, draft| forward_claim(now, &claim, &author, draft))?;
+        commit(store, |now, draft| {
+            forward_claim(now, &claim, &author, draft)
+        })?;
         // This is a commit of its own, so that no node waits for the other's scopes.
         commit(store, |now, draft| {
             let successors = signed_successors(now, &claim)?;
@@ -85,7 +92,11 @@ fn signed_successors(stored: &Snapshot, claim: &Claim) -> Result<Vec<(RowKey, Do
     for old_key in claim.rows.keys() {
         match stored.visible_successor(*old_key).map_err(from_store)? {
             Some(key) => rows.push((key, stored.document(key).map_err(from_store)?)),
-            None => rows.extend(stored.graves_under_other_ids(*old_key).map_err(from_store)?),
+            None => rows.extend(
+                stored
+                    .graves_under_other_ids(*old_key)
+                    .map_err(from_store)?,
+            ),
         }
     }
     rows.retain(|(_, row)| row.cell(FORWARDED).is_some());
@@ -259,7 +270,8 @@ fn end_entries_of(
         let mut staying = BTreeSet::new();
         for cell in grave.proven_cells() {
             if is_listed_value(cell)
-                && (!has_come(cell) || !is_safe && is_authors_only_copy(stored, &grave, cell, scope)?)
+                && (!has_come(cell)
+                    || !is_safe && is_authors_only_copy(stored, &grave, cell, scope)?)
             {
                 staying.insert(claims::hash(cell));
             }
