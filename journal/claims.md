@@ -40,3 +40,7 @@ To refuse it is to refuse the restored tablet.
   No directed case showed it, and the first seed of the random one did. Marks are now claimed only from the row as it was before the move.
 - **`was_seen_by_delete` tells what a forwarded delete has seen.** It takes a cell at its author's own dot for unseen, and the mover is often that author.
 - **The mover will take such an old row away once it is safe.** It takes only closed rows, and a row with a NULL scope is open. So the entries stayed for good, in 8 of the first 25 seeds. The claim itself now waits.
+
+## Runs
+
+Seeds 1 to 41 of `random_late_writes_are_applied_once` passed, and CORE-454's case as many times.
