@@ -16,6 +16,7 @@
 mod format_2;
 mod format_4;
 mod format_7;
+mod format_9;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -29,6 +30,9 @@ use crate::rocks::engine::Engine;
 
 /// A node's local records, by the keys that [`Snapshot::local`](crate::Snapshot::local) takes.
 pub type Locals = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// The local record that asks the layer above to write what earlier releases left out of the rows.
+pub const ROWS_TO_MEND: &[u8] = b"rows to mend";
 
 /// The node whose local records are upgraded.
 pub struct Owner<'a> {
@@ -49,7 +53,7 @@ pub enum Format {
     Seven,
     /// That of 0.4.0. The next one only has more kinds of cells and records.
     Eight,
-    /// That of 0.5.0. The present one only has more kinds of cells and records.
+    /// That of 0.5.0.
     Nine,
     Present,
 }
@@ -88,6 +92,10 @@ impl Format {
         }
         if self <= Self::Seven {
             format_7::upgrade_locals(locals)?;
+        }
+        if self <= Self::Nine {
+            locals.insert(ROWS_TO_MEND.to_vec(), Vec::new());
+            format_9::upgrade_locals(locals);
         }
         Ok(())
     }

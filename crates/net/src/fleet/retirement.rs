@@ -64,7 +64,7 @@ impl Retirement {
 /// Fails unless each depot among the keys `named`, which the operator has called `name`, gives its word.
 /// No other is asked for its word while the guard lasts.
 pub(crate) fn require_words<'a>(
-    node: &'a Arc<Node>,
+    node: &'a Node,
     name: &str,
     named: &BTreeSet<NodeId>,
     is_cancelled: &dyn Fn() -> bool,
@@ -87,10 +87,7 @@ pub(crate) fn require_words<'a>(
     let mut remaining = Vec::from_iter(census.depots.iter().map(|it| it.node));
     remaining.retain(|it| !named.contains(it) && !node.authority.has_left(it));
     for depot in leaving {
-        let word = match depot.node == node.id {
-            true => Some(give_word(node, &remaining, is_cancelled)),
-            false => ask_for_word(node, depot.node, &remaining, is_cancelled),
-        };
+        let word = ask_for_word(node, depot.node, &remaining, is_cancelled);
         word.ok_or_else(|| Error::AbsentDepot(name.to_owned()))?
             .map_err(refusal)?;
     }

@@ -19,7 +19,7 @@ use siding_sync::{ApplyTask, Authority, Config, Replica, Result, Rights, Role, S
 use tempfile::TempDir;
 
 use crate::link::{End, Link, Step};
-use crate::membership::{Grants, Membership, Roll};
+use crate::membership::{Grants, Levels, Membership, Roll};
 use crate::pooled_end::PooledEnd;
 
 pub const FLEET: FleetId = FleetId([7; 32]);
@@ -160,8 +160,11 @@ pub struct Fleet {
     pub now: Instant,
     /// How each node deals with attachments, from its next start on.
     pub blob_configs: BTreeMap<usize, BlobConfig>,
+    /// None at first, or no deleted large value would be freed.
+    pub history_days: u32,
     /// Whether new links take part in their nodes' pools.
     pub pools_links: bool,
+    pub levels: Levels,
     granted: Grants,
     regional_depots: Arc<Mutex<BTreeSet<NodeId>>>,
     pub tuning: Tuning,
@@ -191,7 +194,9 @@ impl Fleet {
             roll,
             now: Instant::now(),
             blob_configs: BTreeMap::new(),
+            history_days: 0,
             pools_links: false,
+            levels: Levels::default(),
             granted: Grants::default(),
             regional_depots: Arc::default(),
             tuning,
@@ -264,8 +269,7 @@ impl Fleet {
             clock,
             seed: Some(self.serial),
             key: None,
-            // Or no deleted large value would be freed.
-            history_days: 0,
+            history_days: self.history_days,
             history_bytes: None,
             cut_rows,
             cut_bytes,
@@ -279,6 +283,7 @@ impl Fleet {
             regional_depots: self.regional_depots.clone(),
             regional_depot: Mutex::new(None),
             census: Mutex::new(None),
+            levels: self.levels.clone(),
         });
         let staging_directory = self.folder(node).join("staging");
         let config = Config {
@@ -323,6 +328,14 @@ impl Fleet {
     pub fn restart(&mut self, node: usize) {
         self.stop(node);
         self.start(node);
+    }
+
+    /// It restarts every node.
+    pub fn keep_history(&mut self, days: u32) {
+        self.history_days = days;
+        for node in Vec::from_iter(self.nodes.keys().copied()) {
+            self.restart(node);
+        }
     }
 
     pub fn back_up(&mut self, node: usize) {
@@ -428,6 +441,8 @@ impl Fleet {
             end(dialler, listener, Role::Dialler),
             end(listener, dialler, Role::Listener),
         ];
+        let level = self.level(dialler).min(self.level(listener));
+        ends.iter().for_each(|end| end.session.agree_on(level));
         if self.pools_links {
             for (end, peer) in ends.iter_mut().zip([listener, dialler]) {
                 let Node {
@@ -443,6 +458,7 @@ impl Fleet {
             self.serial as usize,
             Link {
                 ends,
+                level,
                 is_silent: false,
                 has_hung_up: false,
             },

@@ -3,6 +3,7 @@
 mod blobs;
 mod collection;
 mod costs;
+mod custody;
 mod fleet;
 mod forwarding;
 mod hold_back;
@@ -19,6 +20,7 @@ mod pooled_end;
 mod pooling;
 mod regional_depots;
 mod relays;
+mod releases;
 mod resuming;
 mod returning;
 mod rush;
