@@ -20,6 +20,9 @@ So each bug was asked three questions in turn. Can it be mended from what is sto
 | DUMP-1 | Only a restore parks a row. To have `pg_dump` sort the tables is no way out, since it orders their data by name. |
 | LOSSES-4, and the lead about a kept function of 0.2.0 | Texts and drops of that time are searched by name. |
 
+To keep every function whose drop recorded nothing was wrong, since the check after a fork drops so too. It dropped a function that a default called, which was then kept, and so on for ever.
+Only functions of format 4 are kept now, and the check marks its own drops.
+
 The pass over the rows first ran in the background. A tablet that joined at once was sent the original, so it now runs before the node serves.
 
 ## Made cautious

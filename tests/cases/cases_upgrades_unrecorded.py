@@ -185,3 +185,15 @@ def kept_function_of_0_2_0_keeps_what_its_defaults_use(f):
     for node in f.nodes:
         got = answer(node, "INSERT INTO jobs (id) VALUES (1) RETURNING *")
         f.expect(got == [("1", "high3")], f"usable: an insert on {node.name} gives {got}, and it lists {listed(node)}")
+
+
+@by_hand("it needs OLD_BINARY to be that of 0.2.0")
+@case("held", "LOSSES-4")
+def function_of_0_2_0_that_the_check_drops_is_not_kept_for_a_default(f):
+    north, south = old_depots_apart(f, ["CREATE TABLE jobs (id int)", "CREATE TABLE gauges (mm int)"], ["DROP TABLE gauges"],
+                                    ["CREATE FUNCTION width() RETURNS int RETURN (SELECT max(mm) FROM gauges)", "ALTER TABLE jobs ALTER id SET DEFAULT width()"])
+    upgrade(f)
+    south.heal()
+    f.settle()
+    take_schema(north)
+    f.expect((got := answer(north, "INSERT INTO jobs DEFAULT VALUES RETURNING id")) == [(None,)], f"usable: an insert gives {got}")

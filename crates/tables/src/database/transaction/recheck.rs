@@ -37,7 +37,12 @@ impl Transaction {
             oid
         };
         self.lock_table(whole, TableLock::AccessExclusive, Wait::Block)?;
-        self.stage(oid, Cells::from([(stored::DROPPED, Vec::new())]));
+        let mut cells = Cells::from([(stored::DROPPED, Vec::new())]);
+        if self.catalog().function(oid).is_some() {
+            // This tells it from a drop by 0.2.0, which a call would undo (`kept.rs`).
+            cells.insert(stored::REVIVED, stored::to_bytes(&false));
+        }
+        self.stage(oid, cells);
         Ok(())
     }
 

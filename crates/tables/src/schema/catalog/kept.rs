@@ -277,6 +277,12 @@ impl Catalog {
     }
 }
 
+/// The check after a fork records nothing either, but it says that the function has not been revived.
+fn was_dropped_in_format_4(cells: &Cells) -> bool {
+    let has = |cell| cells.contains_key(&cell);
+    has(stored::DROPPED) && has(stored::OF_FORMAT_4) && !has(stored::REVIVED)
+}
+
 /// Whether it is a function, and no other has its name that a call could mean.
 fn is_last_of_its_name(objects: &Objects, definition: &Definition) -> bool {
     let Definition::Function(dropped) = definition else {
@@ -300,7 +306,7 @@ fn dropped_and_revived(objects: &Objects) -> (BTreeMap<Oid, Dropped<'_>>, Vec<&D
             && let Some(object) = objects.get(definition.oid())
             && let recorded = stored::field(&object.cells, stored::DROPPED)
             && (recorded.is_some()
-                || (object.is_dropped() && is_last_of_its_name(objects, definition)))
+                || (was_dropped_in_format_4(&object.cells) && is_last_of_its_name(objects, definition)))
         {
             if stored::field(&object.cells, stored::REVIVED) == Some(true) {
                 revived.push(definition);
