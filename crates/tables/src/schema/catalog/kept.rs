@@ -306,7 +306,8 @@ fn dropped_and_revived(objects: &Objects) -> (BTreeMap<Oid, Dropped<'_>>, Vec<&D
             && let Some(object) = objects.get(definition.oid())
             && let recorded = stored::field(&object.cells, stored::DROPPED)
             && (recorded.is_some()
-                || (was_dropped_in_format_4(&object.cells) && is_last_of_its_name(objects, definition)))
+                || (was_dropped_in_format_4(&object.cells)
+                    && is_last_of_its_name(objects, definition)))
         {
             if stored::field(&object.cells, stored::REVIVED) == Some(true) {
                 revived.push(definition);
