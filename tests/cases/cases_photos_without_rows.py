@@ -111,8 +111,8 @@ def two_regional_keepers_sign(f):
     return office, east, north
 
 
-def undo_and_read(f, depot):
-    depot.rows(UNDO)
+def undo_and_read(f, depot, call=UNDO):
+    depot.rows(call)
     f.expect(until(lambda: read(depot, 1) == digest(1), 60), f"undone: {read(depot, 1)}; {[(it.name, len(files(it))) for it in f.nodes]}")
     f.expect(until(lambda: not listed(depot), 60), f"unlisted: {listed(depot)}")
 
@@ -200,3 +200,10 @@ def photograph_that_an_undo_has_put_back_is_read_from_a_tablet_that_syncs_only_r
     depot.run([DELETE, UNDO])
     f.sync()
     f.expect(until(lambda: read(depot, 1) == digest(1), 30), f"undone: {read(depot, 1)}")
+
+
+@case("loss", "CORE-433")
+def undelete_gets_a_photograph_by_its_old_name(f):
+    office, *_ = two_regional_keepers_sign(f)
+    set_mode(office, "all")
+    undo_and_read(f, office, UNDO.replace("undo", "undelete"))
