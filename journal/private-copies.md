@@ -36,7 +36,7 @@ Tables of earlier releases have no count, and pass for older. Their programs kee
 
 ## Copies on a tablet
 
-A tablet cannot be refused, so it keeps such a row in a scope. At first the `INSERT` chose that scope, and four bugs followed: the source's parent was gone, or had yet to come, or the values came by a later `UPDATE`,
+Nobody on a tablet can give a table a rule, so it keeps such a row in a scope. At first the `INSERT` chose that scope, and four bugs followed: the source's parent was gone, or had yet to come, or the values came by a later `UPDATE`,
 or the table had a rule that left the row on every node. Now a statement only notes the row and its source. The commit asks where each noted row would go, and changes that if it is to every node.
 One function, `is_kept_private`, tells every later step to leave the row there.
 
@@ -45,6 +45,22 @@ One function, `is_kept_private`, tells every later step to leave the row there.
 | Refuse, as a depot does | It stops an offline crew, who cannot change the schema. |
 | Store the row in the depots' scope | The tablet could not read its own write, and could forge the records of undos there. |
 | Keep an updated value in a fragment of its scope | Nodes would show different values of one row for good, and so differ on its keys and checks. |
+
+## What a tablet refuses
+
+Where that could not work, the commit warned and sent the values to every node (LIMIT-4), or guessed the tablet's first scope (CORE-134). It now fails. The rule is that a row is kept in the one scope that its values can come from,
+or is refused. That scope is known if the tablet holds one, or if the values are just those of the running trigger's row. A depot has always refused the same statements, so a fleet that meets this could not write those rows there either.
+
+Writing the rule down showed four more ways into another scope, each of which has a case: a trigger that reads other rows, an update of a private row, a parent that moves before the commit, and `OLD` of a row that moves.
+The first try also refused `INSERT INTO notes SELECT ... FROM defects` under an audit trigger, since `NEW` was made from another table. But a row that is stored in a scope is that scope's.
+
+| other options, by reasoning | why not |
+| --- | --- |
+| Let tablets write an unscoped table only if it is declared `both`, as a study proposed | It deletes the private rows, but stops every tablet that writes its own values to such a table. |
+| Trace which row each value came from | It would keep `INSERT ... SELECT` working on a tablet with several scopes, at a cost in every operator. A total over two scopes would still be refused. |
+| Have a private copy follow its source when that moves later | The new scope would get values that were overwritten before the move, and every node would if the source lost its scope. Where it stays, only the scope that had the values has them, as with a rule on a copied scope column. |
+
+One way out is left. A private row that arrives after a foreign key to its table goes to every node, since other scopes would have orphans (CORE-122).
 
 ## The mode `depots`
 

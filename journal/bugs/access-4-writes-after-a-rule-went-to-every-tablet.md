@@ -20,3 +20,5 @@ the new scope until the row has its new id.
 In `scoping_rows.sql` a child was inserted after the rule, which is this bug. It now comes one statement earlier, with the same answers.
 
 **Cost.** A migration must backfill before the rule, or after its commit.
+
+**Closed in 0.6.0.** The choice was not between all timestamps and none. What an ORM adds is the present time, which every node learns from the write's version anyway. So only a time within five minutes of the depot's clock is spared, in any zone of whole or half hours if the column has none. A counter's step tells nothing either. It costs `55000` for an application whose clock is further off, or for `now()` late in a long transaction.

@@ -14,3 +14,5 @@
 and a total over two scopes belongs in neither. A scope that only one tablet and the depots hold would close it. That was not built, since it adds a scope for each tablet.
 
 **Cost**, by reasoning. The memory named above.
+
+**Closed in 0.6.0.** A tablet with several scopes [refuses](../private-copies.md#what-a-tablet-refuses) a copy whose scope it cannot tell, and the case asks for that.

@@ -23,3 +23,5 @@ an offline tablet can make a shared row refer to it. Other scopes would then hav
 **Tests.** `--case LIMIT-4` and 18 more statements in `no_statement_copies_scoped_values_to_a_newer_unscoped_table`. Assertions that the older table and the audit trigger are allowed were the bug itself, and were changed. A second model, which did not write the change, agreed.
 
 **Cost.** A depot's statements that copy into an older unscoped table now fail until it has a rule or a mode. Each statement looks up the rules of its tables.
+
+**Closed in 0.6.0.** The proof above assumed that the statement must succeed. The commit now [refuses](../private-copies.md#what-a-tablet-refuses) what it cannot keep private, and both cases pass.

@@ -1,6 +1,6 @@
 """Rows that are written in the transaction of their scope rule."""
 
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_merges import pause
 from steps_security import attempt
 from steps_privacy import DEFECTS, SECRET, expect_not_in_folder
@@ -67,6 +67,16 @@ def row_gets_its_first_scope_with_its_stamps(f):
     f.expect((rows := tablet.rows("SELECT region, version FROM sites")) == [(1, 2)] * 2, f"assigned: {rows}")
 
 
+@case("held", "ACCESS-4")
+def only_the_present_time_may_come_with_a_first_scope(f):
+    depot, _ = f.pair("CREATE TABLE sites (id int, region int, local timestamp, utc timestamptz)", "INSERT INTO sites SELECT generate_series(0, 9)",
+                      "SELECT siding.set_scope_column('sites', 'region', nulls => 'everywhere')")
+    stamps = {"utc = now() - interval '1 minute'": None, "local = now() AT TIME ZONE 'Asia/Kolkata'": None, "local = now() AT TIME ZONE 'America/Denver'": None,
+              "utc = now() - interval '1 hour'": "55000", "local = now() - interval '2 days'": "55000", "utc = 'infinity'": "55000", "local = '-infinity'": "55000"}
+    states = {stamp: depot.state(f"UPDATE sites SET region = 1, {stamp} WHERE id = {row}") for row, stamp in enumerate(stamps)}
+    f.expect(states == stamps, f"stamps: {states}")
+
+
 def close_a_site(f):
     """A tablet that is away keeps the row from moving to its scope."""
     depot, tablet = f.pair(*DEFECTS, "CREATE TABLE sites (region int, note text, visited timestamp)", "INSERT INTO sites VALUES (NULL, '')",
@@ -87,7 +97,6 @@ def change_of_type_writes_no_scoped_value_to_a_closed_row(f):
     f.expect(SECRET not in str(tablet.rows("TABLE sites")), "private: the tablet shows the value")
 
 
-@expected_failure
 @case("hole", "ACCESS-4")
 def time_that_comes_with_a_first_scope_stays_in_it(f):
     depot, tablet, rule = close_a_site(f)

@@ -1,5 +1,6 @@
 """What a tablet copies into an unscoped table stays in its scope, until the table has a rule or a mode."""
-from rig import case, expected_failure
+import psycopg
+from rig import case
 from steps_privacy import files_with
 from steps_sync import comes_to
 
@@ -119,23 +120,53 @@ def tablets_copy_with_a_null_scope_stays_private_until_its_table_has_a_mode(f):
     expect_regions(f, depot="0112", tablet="011", mate="0112")
 
 
-@expected_failure
+def expect_refused(f, sql, *schema):
+    """Until a depot says that every node may have the values."""
+    depot, tablet = f.pair(*SCHEMA, *schema)
+    mate = f.add("mate", [depot], (2,))
+    f.settle()
+    f.expect((state := tablet.state(sql)) == "42501", f"refused: {state}")
+    f.sync()
+    f.expect("first" not in str(rows := mate.rows("TABLE audit")), f"private: the mate has {rows}")
+    depot.rows("SELECT siding.set_replication('audit', 'both')")
+    f.sync()
+    tablet.rows(sql)
+    f.sync()
+    f.expect("first" in str(rows := mate.rows("TABLE audit")), f"allowed: the mate has {rows}")
+
+
 @case("hole", "LIMIT-4")
 def tablets_copy_into_a_table_that_others_refer_to_stays_private(f):
-    depot, tablet = f.pair(*SCHEMA, "ALTER TABLE audit ADD id serial UNIQUE", "CREATE TABLE reviews (audit int REFERENCES audit (id))")
-    mate = f.add("mate", [depot], (2,))
-    f.settle()
-    tablet.rows(TOUCH)
-    f.sync()
-    f.expect(not (rows := mate.rows("TABLE audit")), f"private: the mate has {rows}")
+    expect_refused(f, TOUCH, "ALTER TABLE audit ADD id serial UNIQUE", "CREATE TABLE reviews (audit int REFERENCES audit (id))")
 
 
-@expected_failure
 @case("hole", "LIMIT-4")
 def tablets_update_of_a_shared_row_keeps_values_in_their_scope(f):
-    depot, tablet = f.pair(*SCHEMA, "INSERT INTO audit VALUES (0, '')")
-    mate = f.add("mate", [depot], (2,))
-    f.settle()
-    tablet.rows("UPDATE audit SET note = (SELECT note FROM defects)")
-    f.sync()
-    f.expect("first" not in (note := mate.one("SELECT note FROM audit")), f"private: the mate has {note}")
+    expect_refused(f, "UPDATE audit SET note = (SELECT note FROM defects)", "INSERT INTO audit VALUES (0, '')")
+
+
+@case("hole", "LIMIT-4")
+def tablets_copy_under_a_parent_on_every_node_stays_private(f):
+    expect_refused(f, TOUCH, "CREATE TABLE sites (id int PRIMARY KEY, owner int)", "SELECT siding.set_scope_column('sites', 'owner', nulls => 'everywhere')",
+                   "INSERT INTO sites VALUES (1)", "ALTER TABLE audit ADD site int DEFAULT 1 REFERENCES sites",
+                   "SELECT siding.set_scope_parent('audit', 'site', nulls => 'everywhere')")
+
+
+@case("held", "LIMIT-4")
+def tablet_writes_its_own_values_to_an_unscoped_table(f):
+    depot, tablet = f.pair(*SCHEMA, "INSERT INTO audit VALUES (0, '')", scopes=(1, 2))
+    tablet.run(["UPDATE audit SET note = 'typed'", "UPDATE audit SET region = (SELECT count(*) FROM defects)", "INSERT INTO audit VALUES (7, '')"])
+    f.add("mate", [depot], (3,))
+    expect_regions(f, depot="27", tablet="27", mate="27")
+
+
+@case("promise", "LIMIT-4")
+def hint_for_a_row_with_a_null_scope_asks_for_no_rule(f):
+    depot, tablet = f.pair(*SCHEMA, "SELECT siding.set_scope_column('audit', 'region', nulls => 'everywhere')", "INSERT INTO audit VALUES (NULL, '')")
+    for node in (depot, tablet):
+        try:
+            node.rows("UPDATE audit SET note = (SELECT min(note) FROM defects)")
+            hint = "none"
+        except psycopg.Error as error:
+            hint = error.diag.message_hint
+        f.expect('"region" is NULL' in hint and "set_scope_" not in hint, f"hint: {node.name} gives {hint}")

@@ -6,7 +6,7 @@ use siding_query::Prepared;
 use siding_syntax::ast::Statement;
 use siding_tables::catalog::{Mode, ScopeRule};
 use siding_tables::{Catalog, Oid, RowId, Table};
-use siding_values::{Result, Value, error, quote_identifier, quote_literal};
+use siding_values::{Result, Value, error};
 
 use super::Secrecy;
 use crate::runner::Runner;
@@ -61,7 +61,7 @@ impl Runner {
             .stored
             .entry(target)
             .or_default()
-            .add(secrecy.elsewhere());
+            .add(secrecy);
         self.allow_in_table(target, secrecy)
     }
 
@@ -127,13 +127,20 @@ impl Runner {
         }
         let (catalog, secrets) = (self.catalog(), &self.session.secrets);
         let source = secrets.borrow().trigger_rows.last().cloned();
-        let source = source
+        let traced = self.traced_secrecy_stored_in(table.oid);
+        let source = (source
             .as_ref()
-            .and_then(|(oid, row)| Some((catalog.table(*oid)?, &row.as_record()?.values[..])));
+            .filter(|(oid, _)| traced == Secrecy::OwnRow(*oid)))
+        .and_then(|(oid, row)| Some((catalog.table(*oid)?, &row.as_record()?.values[..])));
         self.transaction.note_private_values(table, id, source)
     }
 
     pub(super) fn secrecy_stored_in(&self, relation: Oid) -> Secrecy {
+        self.traced_secrecy_stored_in(relation).elsewhere()
+    }
+
+    /// The same, and whether they are all of the row that the running trigger was fired for.
+    fn traced_secrecy_stored_in(&self, relation: Oid) -> Secrecy {
         let stored = &self.session.secrets.borrow().call.statement.stored;
         stored.get(&relation).copied().unwrap_or_default()
     }
@@ -162,7 +169,18 @@ impl Runner {
                 };
             }
         }
-        secrecies[0].add(self.secrecy_stored_in(relation));
+        // A tablet's copy of the trigger's row goes to the scope of NEW, whatever that was made from.
+        if let [Some(new), Some(old)] = [&rows[0], &rows[1]].map(Value::as_record)
+            && (self.transaction).leaves_values_behind(table, &old.values, &new.values)?
+        {
+            secrecies[1] = secrecies[1].elsewhere();
+        }
+        if !catalog.is_private(relation) {
+            // Its row does not take the place of an outer trigger's.
+            secrecies[0].add(self.traced_secrecy_stored_in(relation));
+        } else if secrecies[0] == Secrecy::Public || !self.transaction.is_on_tablet()? {
+            secrecies[0].add(self.secrecy_stored_in(relation));
+        }
         Ok(secrecies)
     }
 
@@ -197,7 +215,8 @@ impl Runner {
             self.allow_on_every_node(table, secrecy)?;
         }
         self.allow_in_table(relation, secrecy)?;
-        if secrecy != old && self.transaction.is_on_tablet()? {
+        let is_in_scope = is_for_every_node == Some(false) && catalog.is_private(relation);
+        if secrecy != old && !is_in_scope && self.transaction.is_on_tablet()? {
             self.session.secrets.borrow_mut().returned_row = Some(secrecy);
         }
         Ok(())
@@ -232,8 +251,8 @@ impl Runner {
         Ok(())
     }
 
-    /// For values that are stored in `table` so that every node has them. Whoever gave it a mode has allowed that. A
-    /// tablet is never stopped, since nobody there could give it one. Its commit keeps such rows private if it can.
+    /// For values that are stored in `table` so that every node has them. Whoever gave it a mode has allowed that. Nobody
+    /// on a tablet could give it one, so there the commit keeps such rows private, and fails only if it cannot.
     pub(super) fn allow_on_every_node(&self, table: &Table, secrecy: Secrecy) -> Result<()> {
         let is_allowed = table.mode().is_some_and(|it| it != Mode::Depots);
         if table.is_temporary() || is_allowed || self.transaction.is_on_tablet()? {
@@ -245,10 +264,7 @@ impl Runner {
             describe(&self.catalog(), secrecy),
             table.name
         );
-        Err(error.with_hint(format!(
-            "Give its rows a scope, with siding.set_scope_column or siding.set_scope_parent. Or, if every tablet may have the values, call siding.set_replication({}, 'both').",
-            quote_literal(&quote_identifier(&table.name))
-        )))
+        Err(error.with_hint(table.hint_for_private_values()))
     }
 }
 

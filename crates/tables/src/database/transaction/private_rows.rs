@@ -4,13 +4,14 @@
 //! taken, but *kept private*: it is stored in the scope that its values come from, with a mark that stops depots from
 //! sending it to every node. It goes where it belongs once the table has a mode, or a rule that gives it a scope.
 //!
-//! Statements only note which rows have such values. Where those rows go is judged once, at the commit.
+//! Statements only note which rows have such values. Where those rows go is judged once, at the commit. That fails if a
+//! row cannot be kept private: every node must have it, or there is no one scope that its values are known to come from.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use siding_store::{ColumnId, Location, RowId, ScopeId, ScopeSet};
-use siding_values::{Result, Value, error};
+use siding_values::{Error, Result, Value, error, quote_identifier, quote_literal};
 
 use super::Transaction;
 use crate::derive::closing::Signs;
@@ -32,8 +33,12 @@ pub(super) struct PrivateWrite {
 /// Whose values those are.
 enum Source {
     Scope(ScopeId),
-    /// A row whose scope parent was yet to come.
-    Child(Arc<Table>, Vec<Value>),
+    /// A row that takes its scope from a parent, which may be yet to come, or move before the commit.
+    Child {
+        table: Arc<Table>,
+        row: Vec<Value>,
+        scope_then: Option<ScopeId>,
+    },
     /// They may be of any scope that the tablet holds.
     Unknown,
 }
@@ -99,14 +104,35 @@ impl Transaction {
                 }
                 None => Source::Unknown,
             },
-            _ => match self.scope_of_child(table, row)? {
-                Some(scope) => Source::Scope(scope),
-                None => Source::Child(Arc::clone(table), row.to_vec()),
+            _ => Source::Child {
+                table: Arc::clone(table),
+                row: row.to_vec(),
+                scope_then: self.scope_of_child(table, row)?,
             },
         })
     }
 
-    /// Takes in that a statement has just stored private values in `row`. `source` is the row whose trigger did that, if any.
+    /// Whether an update on a tablet takes a row to another scope, which is so never sent some of its `old` values.
+    pub fn leaves_values_behind(
+        &self,
+        table: &Arc<Table>,
+        old: &[Value],
+        new: &[Value],
+    ) -> Result<bool> {
+        let deciding = scopes::deciding_columns(table);
+        let differs = |position: &usize| !old[*position].is_identical(&new[*position]);
+        let mut others = (0..table.columns.len()).filter(|it| !deciding.contains(it));
+        if !deciding.iter().any(differs)
+            || !others.any(|it| differs(&it))
+            || !self.is_on_tablet()?
+        {
+            return Ok(false);
+        }
+        Ok(self.scope_for(&self.source(table, old)?)?
+            != self.scope_for(&self.source(table, new)?)?)
+    }
+
+    /// Takes in that a statement has just stored private values in `row`. `source` is the row that they all come from, if that is known.
     pub fn note_private_values(
         &self,
         table: &Arc<Table>,
@@ -137,15 +163,16 @@ impl Transaction {
         Ok(())
     }
 
-    /// Before the commit, keeps private those of the noted rows that every node would get, or warns that it cannot.
+    /// Before the commit, keeps private those of the noted rows that every node would get. Fails if it cannot.
     pub(super) fn place_private_rows(&self) -> Result<()> {
         let writes = std::mem::take(&mut self.state.lock().rescoping.private_writes);
-        if writes.is_empty() {
+        // A tablet with no scope has no values that other nodes lack.
+        if writes.is_empty() || self.private_scopes().is_empty() {
             return Ok(());
         }
         let (catalog, latest) = (self.catalog(), self.latest());
         let mut locator = Locator::new(&catalog, &latest, Default::default());
-        let (mut kept, mut spread) = (BTreeSet::new(), BTreeSet::new());
+        let (mut placed, mut tables) = (BTreeSet::new(), BTreeSet::new());
         for PrivateWrite {
             table, row, source, ..
         } in &writes
@@ -155,49 +182,123 @@ impl Transaction {
                 continue;
             };
             let version = write.version()?;
+            if version.changes.is_none() {
+                continue;
+            }
+            let seen = version.seen()?;
             // If the row has no place, the commit will say why.
-            let location = locator.locate(table, *row, &version, &version.seen()?);
-            let Some(location) = location.ok().filter(|it| it.scope == ScopeId::GLOBAL) else {
+            let Ok(location) = locator.locate(table, *row, &version, &seen) else {
                 continue;
             };
-            if version.base.is_none()
-                && location.parent.is_none()
-                && self.can_keep_rows_private(table)
-                && let Some(scope) = self.scope_for(source)?
-            {
-                let mut changes = Vec::new();
-                push_private_location(&mut changes, scope);
-                self.log(table, *row, version.changed(&mut changes), false)?;
-                kept.insert(&table.name);
-            } else if version.changes.is_some() {
-                spread.insert(&table.name);
+            let was_kept = scopes::is_kept_private(&catalog, table, &seen)
+                && seen.scope() == Some(location.scope);
+            if was_kept || placed.contains(row) {
+                if self.scope_for(source)? != Some(location.scope) {
+                    return Err(refusal(table, OF_SEVERAL_SCOPES));
+                }
+                continue;
             }
+            if location.scope != ScopeId::GLOBAL {
+                continue;
+            }
+            if version.base.is_some() {
+                return Err(refusal(
+                    table,
+                    "Every node has the row that they were written to.",
+                ));
+            }
+            if location.parent.is_some() {
+                return Err(refusal(
+                    table,
+                    "Every node has the scope parent of the new row.",
+                ));
+            }
+            if !self.can_keep_rows_private(table) {
+                return Err(refusal(
+                    table,
+                    "Every node must have the new row, since others may refer to it.",
+                ));
+            }
+            let Some(scope) = self.scope_for(source)? else {
+                return Err(refusal(table, OF_SEVERAL_SCOPES));
+            };
+            let mut changes = Vec::new();
+            push_private_location(&mut changes, scope);
+            self.log(table, *row, version.changed(&mut changes), false)?;
+            placed.insert(*row);
+            tables.insert(&table.name);
         }
         let warnings = &mut self.state.lock().warnings;
-        warnings.extend(kept.iter().map(|name| format!(
+        warnings.extend(tables.iter().map(|name| format!(
             "rows of table \"{name}\" that are made from scoped values stay in their scope, until a depot gives the table a scope rule or a mode"
         )));
-        warnings.extend(spread.iter().map(|name| {
-            format!("every node will have the scoped values that were written to table \"{name}\"")
-        }));
         Ok(())
     }
 
-    /// If the source's scope is not known, the tablet's first must do.
+    /// The one scope that the values of `source` can be from.
     fn scope_for(&self, source: &Source) -> Result<Option<ScopeId>> {
-        let mut scopes = Vec::from_iter(match source {
-            Source::Scope(scope) => Some(*scope),
-            Source::Child(table, row) => self.scope_of_child(table, row)?,
-            Source::Unknown => None,
-        });
-        let stored = self.database().store().snapshot();
-        if let ScopeSet::Only(held) = stored.holdings() {
-            scopes.extend(held);
+        let held = self.private_scopes();
+        if let [only] = held[..] {
+            return Ok(Some(only));
         }
-        let is_private = |it: &ScopeId| {
-            ![ScopeId::GLOBAL, ScopeId::LOCAL].contains(it) && stored.holdings().contains(*it)
+        let scope = match source {
+            Source::Scope(scope) => Some(*scope),
+            Source::Child {
+                table,
+                row,
+                scope_then,
+            } => match (*scope_then, self.scope_of_child(table, row)?) {
+                // The old scope is never sent the child's new values, nor the new scope its old ones.
+                (Some(then), Some(now)) if then != now => None,
+                (then, now) => then.or(now),
+            },
+            Source::Unknown => None,
         };
-        Ok(scopes.into_iter().find(is_private))
+        Ok(scope.filter(|it| held.contains(it)))
+    }
+
+    /// Those that this tablet holds, and that not every node does.
+    fn private_scopes(&self) -> Vec<ScopeId> {
+        let stored = self.database().store().snapshot();
+        let ScopeSet::Only(held) = stored.holdings() else {
+            return Vec::new();
+        };
+        let is_private = |it: &ScopeId| ![ScopeId::GLOBAL, ScopeId::LOCAL].contains(it);
+        held.iter().copied().filter(is_private).collect()
+    }
+}
+
+const OF_SEVERAL_SCOPES: &str =
+    "This node holds several scopes, and the values may be of another than the row is kept in.";
+
+fn refusal(table: &Table, reason: &str) -> Error {
+    let error = error!(
+        INSUFFICIENT_PRIVILEGE,
+        "cannot copy scoped values to table \"{}\", where tablets of other scopes would have them",
+        table.name
+    );
+    error
+        .with_detail(reason)
+        .with_hint(table.hint_for_private_values())
+}
+
+impl Table {
+    /// What to do so that private values may be stored in a row of it that every node would have.
+    pub fn hint_for_private_values(&self) -> String {
+        let deciding = scopes::deciding_columns(self).first();
+        let remedy = match (self.scope, deciding.map(|it| &self.columns[*it].name)) {
+            (ScopeRule::Column(_), Some(column)) => format!(
+                "Every node has a row whose \"{column}\" is NULL. Give the row a scope, and commit that first if the row exists."
+            ),
+            (ScopeRule::Parent(_), Some(column)) => format!(
+                "Every node has a row whose \"{column}\" is NULL or names a row that every node has. Give the row a parent with a scope, and commit that first if the row exists."
+            ),
+            _ => "Give its rows a scope on a depot, with siding.set_scope_column or siding.set_scope_parent.".to_owned(),
+        };
+        let name = quote_literal(&quote_identifier(&self.name));
+        format!(
+            "{remedy} Or, if every tablet may have the values, call siding.set_replication({name}, 'both') on a depot."
+        )
     }
 }
 

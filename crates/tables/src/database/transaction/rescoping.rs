@@ -13,7 +13,7 @@ use siding_members::{Lineage, Roster};
 use siding_store::{
     Document, Location, RowId, RowKey, ScopeId, ScopeSet, Store, Successor, TableId, WriteSet,
 };
-use siding_values::{Error, Result, Type, Value, error};
+use siding_values::{Error, Result, Value, error, timestamp_now};
 
 use super::Transaction;
 use super::replication::is_on_tablet;
@@ -538,23 +538,24 @@ impl Transaction {
     }
 }
 
-/// Whether an update's new value at `position` is what an ORM or a trigger adds to every update, and so tells nothing of
-/// the row: a time, or a version that counts up. A generated column is not sent at all.
+/// Whether an update's new value at `position` is what an ORM or a trigger adds to every update, and so tells no more than
+/// that the row is written now: the present time, or a version that counts up. A generated column is not sent at all.
 fn is_stamp(change: Change, position: usize) -> bool {
-    let column = &change.table.columns[position];
-    let data_type = column.data_type.base();
-    let counts_up = match change
-        .old
-        .zip(change.new)
-        .map(|(old, new)| (&old[position], &new[position]))
-    {
+    const MINUTE: u64 = 60_000_000;
+    /// For the client's clock, and the time since the transaction began.
+    const SLACK: u64 = 5 * MINUTE;
+    let values = change.old.zip(change.new);
+    let is_stamp = match values.map(|(old, new)| (&old[position], &new[position])) {
         Some((Value::Int(old), Value::Int(new))) => old.checked_add(1) == Some(*new),
+        Some((_, Value::TimestampTz(time))) => time.abs_diff(timestamp_now()) <= SLACK,
+        // The client may be in any zone.
+        Some((_, Value::Timestamp(time))) => {
+            let distance = time.abs_diff(timestamp_now()).saturating_add(SLACK);
+            distance <= 14 * 60 * MINUTE + 2 * SLACK && distance % (30 * MINUTE) <= 2 * SLACK
+        }
         _ => false,
     };
-    counts_up
-        || data_type.is(&Type::TIMESTAMP)
-        || data_type.is(&Type::TIMESTAMPTZ)
-        || column.generated.is_some()
+    is_stamp || change.table.columns[position].generated.is_some()
 }
 
 fn only_depots_change_null_scopes(table: &Table) -> Error {
