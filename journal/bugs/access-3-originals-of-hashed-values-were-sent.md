@@ -27,3 +27,4 @@ Such a migration sends every row to the peers again.
 **The rest, reproduced.** `later_tablet_is_not_sent_what_a_change_of_type_has_rounded_off` and `later_tablet_is_not_sent_the_value_that_an_earlier_release_has_masked` are expected to fail.
 
 **In 0.6.0** a full depot replaces what an earlier release had masked, when it is upgraded ([earlier-releases.md](../earlier-releases.md)).
+And a migration [writes the values that its cast rounds](../rounding-casts.md). What the cast of an earlier release has rounded off stays in its cell.

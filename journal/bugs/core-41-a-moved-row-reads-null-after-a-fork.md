@@ -18,3 +18,7 @@ To show the loser's result would be a guess that the two mean the same. It is li
 **Cost.** A move evaluates the `USING` again.
 
 **The rest, reproduced.** `value_that_the_loser_of_a_fork_has_masked_takes_the_winners_formula` is expected to fail.
+
+**A limit.** An attempt to refute this got halfway. The original is not gone: the winning depot has it until the two meet, and it now [puts it back](../rounding-casts.md) after a mere cast. After a `USING` it must not. Take two forks with the same
+statements, in which the loser removes a part of a value and then moves the row. In one the part is a unit, and should come back. In the other it is the rest of a card number, and to put it back sends it to the scope from which it was kept (ACCESS-3).
+Only the second mistake cannot be undone. `value_that_the_loser_of_a_fork_has_masked_is_listed_as_it_was_masked` shows what happens: NULL, an entry, and the original in both histories.

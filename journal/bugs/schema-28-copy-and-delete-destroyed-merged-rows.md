@@ -29,3 +29,7 @@ The case is `delete_destroys_what_an_earlier_transactions_export_missed`.
 The case used to ask for an entry. It now puts the value back from the history with SQL, and checks that the tablet gets it.
 
 The `removed` entry of a drop was considered here too (LIMIT-2). Every application deletes rows that peers wrote, so it would list nearly every `DELETE`.
+
+**A limit, tried again.** The rows could be [kept](../removed-rows.md) as a drop's are. For every `DELETE`, that keeps all that the fleet ever deletes, and a delete erases nothing. For only `TRUNCATE` and a `DELETE` with no `WHERE`, it mends the case's statement and not the bug,
+since `WHERE day < $1` loses the same write. Any test that tells an export from a glance has only the statements to go by, and those are the same. The write was committed and visible before the `DELETE` began.
+`delete_after_an_earlier_transactions_export_leaves_what_that_missed_to_the_history` shows what happens.

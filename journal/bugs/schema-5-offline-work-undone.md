@@ -30,3 +30,7 @@ The tests are the cases whose names begin with `restored_tablets_delete`, and `l
 (`is_late_delete_of_copied_row`). The test is `restored_tablets_delete_is_undone_if_it_never_catches_up`. It costs one look-up for each delete of a row that the receiver does not have.
 
 **Needless entries, reproduced.** Two cases in `cases_undo_entries.py` are expected to fail. In one, nobody had copied the dropped table. In the other, a transaction deleted a row that a tablet had deleted too, and its `INSERT ... SELECT` had read only the greatest key.
+
+**Those are a limit.** A client of any node can read the table and insert constants in another, so the depot that drops it gets the same statements with a copy as without. With one, the entry is all that shows a deleted row has come back, and
+[keeping the dropped rows](../removed-rows.md) does not replace it. The second case's statements are also those that give a row another key, if it is the greatest. To tell the two apart would take knowing which row each value came from, which is more guessing of copies.
+Both cases now assert the entry.

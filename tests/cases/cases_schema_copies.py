@@ -371,7 +371,7 @@ def drop_lists_a_copied_value_that_was_converted_since(f):
         f.settle()
         depot.rows(removal)
         f.settle()
-    entries = depot.rows("SELECT table_name::text, row_data->>'id', row_data->>'mm' FROM siding.conflicts ORDER BY 1, 2")
+    entries = depot.rows("SELECT table_name::text, row_data->>'id', row_data->>'mm' FROM siding.conflicts WHERE kind <> 'removed' ORDER BY 1, 2")
     f.expect(entries == [("gauges", "2", "7002"), ("readings", "2", "7002")], f"listed-unless-seen: {entries}")
 
 
@@ -612,7 +612,7 @@ def drop_lists_just_what_another_depots_copy_lacks(f):
     south.run(["DROP TABLE readings, twice", "ALTER TABLE gauges DROP mm"])
     f.settle()
     for node in north, south:
-        arrives(f, node, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1", [("gauges", "7002"), ("readings", "7002"), ("twice", "7002")])
+        arrives(f, node, "SELECT table_name, row_data->>'mm' FROM siding.conflicts WHERE kind <> 'removed' ORDER BY 1", [("gauges", "7002"), ("readings", "7002"), ("twice", "7002")])
 
 
 @case("loss", "SCHEMA-1")
@@ -682,7 +682,7 @@ def trigger_counts_as_a_copy_after_it_is_gone_and_on_other_depots(f):
     tablet.run([f"UPDATE {table} SET mm = 7002" for table in tables])
     f.settle()
     south.run(["ALTER TABLE gauges DROP mm", "DROP TABLE readings"])
-    arrives(f, north, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1", [(table, "7002") for table in tables])
+    arrives(f, north, "SELECT table_name, row_data->>'mm' FROM siding.conflicts WHERE kind <> 'removed' ORDER BY 1", [(table, "7002") for table in tables])
 
 
 @case("loss", "DEFAULT-5")

@@ -1,5 +1,6 @@
 """A write that an earlier transaction's copy has missed is listed when it is dropped or overwritten."""
-from rig import case, connect, expected_failure, listed
+from rig import case, connect, listed
+from steps_schema import kept
 
 SCHEMA = ["CREATE TABLE readings (id int PRIMARY KEY, note text)", "INSERT INTO readings VALUES (1, 'fine'), (2, 'fine')", "CREATE TABLE rebuilt (LIKE readings)"]
 FILL_AND_DROP = "BEGIN; INSERT INTO rebuilt VALUES (1, 'fine'); COMMIT; DROP TABLE readings"
@@ -45,14 +46,30 @@ def update_from_an_earlier_copy_lists_what_that_missed(f):
 @case("loss", "SCHEMA-50")
 def update_from_an_earlier_copy_lists_a_large_value_that_that_missed(f):
     around_a_late_write(f, "CREATE TABLE scratch AS TABLE readings", WRITE_BACK, "repeat('cracked', 20000)")
-    f.expect(listed(f.nodes[0]), "listed: the value is only in the history")
+    f.expect("cracked" * 20000 in str(kept(f.nodes[0])), "kept: the value is only in the history")
 
 
-@expected_failure
-@case("loss", "SCHEMA-28")
-def delete_lists_what_came_after_an_earlier_transactions_export(f):
-    around_a_late_write(f, "TABLE readings", "DELETE FROM readings")
-    expect_only_the_late_write(f)
+@case("loss", "SCHEMA-50")
+def tablets_update_from_an_earlier_copy_keeps_a_large_value_that_that_missed(f):
+    depot, tablet = f.pair(*SCHEMA, "CREATE TABLE scratch (LIKE readings)")
+    tablet.rows("INSERT INTO scratch TABLE readings")
+    depot.rows("UPDATE readings SET note = repeat('cracked', 20000) WHERE id = 1")
+    f.sync()
+    tablet.rows(WRITE_BACK)
+    f.sync()
+    f.expect("cracked" * 20000 in str(kept(depot)), "kept: the value is only in the history")
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    f.sync()
+    f.expect(not kept(depot) and not any(map(listed, f.nodes)), f"dismissed: {listed(depot)}")
+
+
+@case("held", "SCHEMA-28")
+def delete_after_an_earlier_transactions_export_leaves_what_that_missed_to_the_history(f):
+    """A limit: the same statements are a glance and a later clear-out, which must list nothing."""
+    depot = around_a_late_write(f, "TABLE readings", "DELETE FROM readings")
+    f.expect(not any(map(listed, f.nodes)), f"nothing-listed: {listed(depot)}")
+    old = depot.rows("SELECT old_data->>'note' FROM siding.history WHERE operation = 'delete' ORDER BY 1")
+    f.expect(old == [("cracked",), ("early",)], f"kept: the history has {old}")
 
 
 @case("loss", "SCHEMA-1")
@@ -67,8 +84,9 @@ def drop_in_another_session(f, drop, column):
         admin.execute(f"{drop}; DROP TABLE rebuilt")
     entries = depot.rows("SELECT kind, row_data - 'transaction_id', written_by FROM siding.conflicts")
     f.expect(entries == [("removed", {"table": "readings", "column": column, "rows": 2}, "depot")], f"listed: {entries}")
-    kept = depot.rows("SELECT old_data->>'note' FROM siding.history h, siding.conflicts c WHERE h.transaction_id = c.row_data->>'transaction_id' ORDER BY 1")
-    f.expect(kept == [("cracked",), ("early",)], f"kept: the entry leads to {kept}")
+    old = depot.rows("SELECT old_data->>'note' FROM siding.history h, siding.conflicts c WHERE h.transaction_id = c.row_data->>'transaction_id' ORDER BY 1")
+    f.expect(old == [("cracked",), ("early",)], f"kept: the entry leads to {old}")
+    f.expect([row["note"] for _, _, row in kept(depot)] == ["cracked", "early"], f"kept: the entry has {kept(depot)}")
     depot.run(["SELECT siding.dismiss(row_id) FROM siding.conflicts"])
     f.sync()
     f.expect(not any(map(listed, f.nodes)), "dismissed: the entry is still there")

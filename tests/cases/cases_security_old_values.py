@@ -1,6 +1,6 @@
 """Values that a change of type has hidden."""
 
-from rig import case, expected_failure
+from rig import case
 from steps_privacy import DEFECTS, SECRET, expect_not_in_folder, files_with
 
 
@@ -64,7 +64,6 @@ def tablet_is_not_sent_the_values_that_an_update_has_hashed(f):
     mask_and_publish(f, "UPDATE staff SET pin = md5(pin)")
 
 
-@expected_failure
 @case("hole", "ACCESS-3")
 def later_tablet_is_not_sent_what_a_change_of_type_has_rounded_off(f):
     exact, depot = "48213.739182645509172836451927", f.add("depot")

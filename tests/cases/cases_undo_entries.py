@@ -24,19 +24,23 @@ def lost_update_is_listed_again_when_the_delete_of_its_row_is_undone(f):
     f.expect(entries(depot) == before, f"kept-or-listed: {before} became {entries(depot)}")
 
 
-@expected_failure
-@case("wrong", "SCHEMA-5")
-def late_delete_in_a_dropped_table_that_nobody_has_copied_is_not_listed(f):
-    depot = work_apart(f, STOCK, "DELETE FROM stock WHERE id = 1", ["DROP TABLE stock"])
-    f.expect(entries(depot) == "[]", f"only-losses: {entries(depot)}")
+def expect_late_delete(f, depot):
+    got = depot.rows("SELECT kind, row_data FROM siding.conflicts")
+    f.expect(got == [("schema", {"id": 1, "_deleted": True})], f"listed: {got}")
 
 
-@expected_failure
-@case("wrong", "SCHEMA-5")
-def second_delete_is_not_listed_for_an_insert_that_has_only_read_the_greatest_key(f):
+@case("held", "SCHEMA-5")
+def late_delete_in_a_dropped_table_is_listed_even_if_nobody_has_copied_it(f):
+    """A limit: the depot gets the same statements if a client of another node has copied the table."""
+    expect_late_delete(f, work_apart(f, STOCK, "DELETE FROM stock WHERE id = 1", ["DROP TABLE stock"]))
+
+
+@case("held", "SCHEMA-5")
+def second_delete_is_listed_if_its_transaction_has_inserted_from_the_table(f):
+    """A limit: these are also the statements that give a row another key, in which it would outlive the tablet's delete."""
     delete = "DELETE FROM stock WHERE id = 1"
     depot = work_apart(f, STOCK, delete, [f"INSERT INTO stock SELECT max(id) + 1, 1 FROM stock; {delete}"])
-    f.expect(entries(depot) == "[]", f"only-losses: {entries(depot)}")
+    expect_late_delete(f, depot)
 
 
 def overwrite_and_delete(f, using):

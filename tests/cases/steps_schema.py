@@ -92,6 +92,12 @@ def migrated_while_offline(f, schema, on_tablet, on_depot):
     return depot
 
 
+def kept(node):
+    """The rows that its `removed` entries keep."""
+    return node.rows("""SELECT r.table_name, column_name, r.row_data FROM siding.removed r
+                        JOIN siding.conflicts c ON (c.row_id, kind) = (entry_id, 'removed') ORDER BY 1, 2, 3""")
+
+
 def arrives(f, node, sql, wanted, seconds=40):
     until(lambda: answer(node, sql) == wanted, seconds, 0.5)
     return f.expect((got := answer(node, sql)) == wanted, f"syncs: after {seconds} s, {sql} on {node.name} gives {got}, not {wanted}")

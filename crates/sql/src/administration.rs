@@ -12,6 +12,7 @@ mod labels;
 mod lost_updates;
 mod priority;
 mod relations;
+mod removed;
 mod rules;
 mod scopes;
 

@@ -33,6 +33,7 @@ pub use self::describe::feed::{Feed, FeedRow};
 pub(crate) use self::describe::history::transaction_id;
 pub use self::describe::history::{HistoryRow, HistoryRows, parse_transaction_id};
 pub use self::describe::mass_deletes::{MassDelete, mass_deletes};
+pub use self::describe::removed::{RemovedQuery, RemovedRow};
 use self::hearing::Hearing;
 use crate::derive::undone;
 use crate::errors::{from_members, from_store};

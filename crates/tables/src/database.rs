@@ -4,6 +4,7 @@ pub(crate) mod checker;
 pub(crate) mod connection;
 mod earlier_releases;
 pub(crate) mod locks;
+mod merged_migrations;
 pub(crate) mod moving;
 mod past_locks;
 pub(crate) mod touches;

@@ -143,5 +143,11 @@ pub(super) fn read_attachment(call: &Call) -> Result<Value> {
     let row = RowId(u128::from_be_bytes(*row));
     runner.trace_row(row)?;
     let snapshot = runner.transaction.snapshot();
+    if let Some((kept, table, was_private)) =
+        snapshot.read_removed_blob(row, hash.as_bytes(), runner)?
+    {
+        runner.trace_listed_row(table, was_private)?;
+        return Ok(kept.into());
+    }
     Ok(snapshot.read_blob(row, hash.as_bytes(), runner)?.into())
 }

@@ -11,7 +11,9 @@ use siding_tables::catalog::ScopeRule;
 use siding_tables::{Oid, Snapshot, from_members};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
-use super::{advice, attachments, features, from_network, history, lost_updates, row_id, rules};
+use super::{
+    advice, attachments, features, from_network, history, lost_updates, removed, row_id, rules,
+};
 use crate::names::SIDING_SCHEMA;
 use crate::runner::Runner;
 
@@ -94,6 +96,7 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
 const LONG_RELATIONS: &[(&str, &str, Opener)] = &[
     ("history", history::COLUMNS, history::open),
     (LOST_UPDATES, CONFLICT_COLUMNS, lost_updates::open),
+    ("removed", removed::COLUMNS, removed::open),
 ];
 
 /// All of them. Their OIDs follow the schema's.

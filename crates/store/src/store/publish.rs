@@ -13,6 +13,7 @@ use crate::input::batch::{Batch, Publication};
 use crate::input::changes::{Changes, join_rows};
 use crate::input::overlap::{Extent, separate};
 use crate::input::terms::{Source, Terms};
+use crate::read::snapshot::Snapshot;
 use crate::size::Size;
 use crate::sort::run::Run;
 use crate::store::Store;
@@ -24,7 +25,7 @@ use crate::write::revisits::{apply_live_sets, hide, rows_gone_to, show_again};
 const BURST_ROWS: usize = 8192;
 
 /// See [`Store::follow_merges`].
-pub(crate) type AfterMerge = Box<dyn Fn(Instant, u64) + Send + Sync>;
+pub(crate) type AfterMerge = Box<dyn Fn(Instant, u64, Option<Snapshot>) + Send + Sync>;
 
 /// A publication, taken apart for the write path.
 struct Incoming {
@@ -87,6 +88,7 @@ impl Store {
             // It has its own record of which peers had those writes.
             returned.clear();
         }
+        let before_migration = publication.changes_schema().then(|| self.snapshot());
         let references = publication.take_references();
         let upkeep = Upkeep::begin(self, &publication)?;
 
@@ -101,7 +103,7 @@ impl Store {
             self.own_merges.fetch_add(1, Ordering::AcqRel);
         }
         if let Some(after_merge) = self.after_merge.get() {
-            after_merge(began, first_note);
+            after_merge(began, first_note, before_migration);
         }
         Ok(())
     }
@@ -237,7 +239,11 @@ impl Store {
 
     /// Has [`Store::publish`] call `after_merge` before it returns, with no lock held and with the time at which it began and
     /// the lowest number that its notes can have. What that commits is therefore in place before the merge is acknowledged.
-    pub fn follow_merges(&self, after_merge: impl Fn(Instant, u64) + Send + Sync + 'static) {
+    /// If the merge has brought definitions, it is also given the snapshot before that.
+    pub fn follow_merges(
+        &self,
+        after_merge: impl Fn(Instant, u64, Option<Snapshot>) + Send + Sync + 'static,
+    ) {
         let is_first = self.after_merge.set(Box::new(after_merge)).is_ok();
         assert!(is_first, "only one caller follows the merges");
     }

@@ -4,6 +4,7 @@ pub(super) mod feed;
 pub(super) mod history;
 mod lost_updates;
 pub(super) mod mass_deletes;
+pub(super) mod removed;
 
 use std::borrow::Cow;
 
@@ -25,7 +26,7 @@ use crate::schema::catalog::{Catalog, Column, Oid, Table};
 use crate::schema::choices::Choice;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{LazyRow, RowBuffers};
-use crate::schema::sums;
+use crate::schema::{sums, survival};
 use crate::time::timestamp;
 
 /// A longer value of a row that queries return is only outlined, since it can be read in its table.
@@ -640,7 +641,7 @@ impl<'a> Describer<'a> {
         }
         let label = |oid| self.catalog.label_ever(oid).unwrap_or_default().to_owned();
         match typed.or_else(|| cell::decode_untyped(bytes, &label).ok()) {
-            Some((value, data_type)) => (name, to_json(&value, &data_type)),
+            Some((value, data_type)) => (name, to_whole_json(&value, &data_type)),
             None => (name, Json::Null),
         }
     }
@@ -759,6 +760,18 @@ fn cells(table: &Table, columns: &[usize]) -> Vec<ColumnId> {
         .iter()
         .flat_map(|position| table.columns[*position].value_cells())
         .collect()
+}
+
+/// A `json` with a repeated key is given as a string, since `jsonb` would have only one of its values.
+fn to_whole_json(value: &Value, data_type: &Type) -> Json {
+    let json = to_json(value, data_type);
+    if data_type.base().is(&Type::JSON) && !value.is_null() {
+        let text = value.to_text(data_type, &NoSession);
+        if survival::lacks_member(&json.to_string(), &text) {
+            return Json::String(text.into());
+        }
+    }
+    json
 }
 
 fn to_json(value: &Value, data_type: &Type) -> Json {

@@ -127,6 +127,20 @@ impl Snapshot {
         Ok(())
     }
 
+    /// Each row of a table that may have entries, with those.
+    pub(crate) fn lost_updates_in(
+        &self,
+        table: Oid,
+    ) -> impl Iterator<Item = Result<(RowKey, Document, Vec<Entry>)>> {
+        let mut pointers = index::read(&self.stored, Part::Table(table)).peekable();
+        std::iter::from_fn(move || next_row(&mut pointers).transpose()).map(|row| {
+            self.check_interrupt()?;
+            let (key, of_row) = row?;
+            let (document, entries) = self.lost_updates_at(key, &of_row)?;
+            Ok((key, document, entries))
+        })
+    }
+
     /// The entries of the row with this id, if the index has it.
     pub(crate) fn lost_updates_of(&self, row: RowId) -> Result<Option<(RowKey, Vec<Entry>)>> {
         // A seek or two for each table that has any.

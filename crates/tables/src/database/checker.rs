@@ -18,6 +18,7 @@ use siding_store::{NotePage, RowKey, ScopeSet, Store};
 use siding_values::{Result, error};
 
 use super::Database;
+use super::merged_migrations::MergedMigrations;
 use super::moving::itinerary::Itinerary;
 use super::moving::spares::{self, Spares};
 use super::moving::{self, Occasion, Progress, rescue};
@@ -84,6 +85,7 @@ struct Work {
     turn: Mutex<()>,
     /// Held from reading unsettled rows to committing, so that none is given two defaults.
     settling: Mutex<()>,
+    migrations: MergedMigrations,
     tidier: Tidier,
     spares: Spares,
 }
@@ -136,6 +138,7 @@ impl Checker {
             should_hurry,
             turn,
             settling,
+            migrations: MergedMigrations::default(),
             tidier: Tidier::default(),
             spares: Spares::default(),
         });
@@ -160,11 +163,17 @@ impl Checker {
         work.report(work.ownership.tend());
         bell.ring();
         work.store.listen(move |_| bell.ring());
-        work.store.follow_merges(move |began, first_note| {
-            weak.upgrade()
-                .iter()
-                .for_each(|work| work.follow_merge(began, first_note))
-        });
+        work.store
+            .follow_merges(move |began, first_note, before_migration| {
+                if let Some(work) = weak.upgrade() {
+                    let (store, interrupt) = (&work.store, &work.interrupt);
+                    work.report(
+                        work.migrations
+                            .save_rows(store, before_migration, interrupt),
+                    );
+                    work.follow_merge(began, first_note);
+                }
+            });
         let builder = thread::Builder::new()
             .name("conflicts".into())
             .stack_size(siding_store::STACK_BYTES);

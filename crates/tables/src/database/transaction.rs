@@ -32,6 +32,7 @@ mod policies;
 mod priority;
 mod private_rows;
 mod recheck;
+mod removed_rows;
 mod renumber;
 mod repair;
 mod replication;

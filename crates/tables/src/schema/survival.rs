@@ -3,6 +3,7 @@
 //! A migration writes each cell whose value does not, so any other such cell is late, and is listed whole. An expression
 //! loses a value unless it is shown here to keep it. Blanks, case and the way that a number is spelt do not count.
 
+use serde::{Deserialize, Serialize};
 use siding_values::{
     Category, Coercion, Comparison, Context, Expr, ExprKind, NoSession, Type, Value,
 };
@@ -11,12 +12,59 @@ use super::layout::evaluate;
 
 /// Whether every value is known to survive `conversion`, in which column 0 is the old value.
 pub(crate) fn keeps_all(conversion: &Expr) -> bool {
-    conversion.as_column().is_some() || restated(conversion).is_some_and(keeps_all)
+    conversion.as_column().is_some()
+        || parsed(conversion).is_none() && restated(conversion).is_some_and(keeps_all)
 }
 
 /// Whether `old` does.
-pub(crate) fn survives(conversion: &Expr, old: &Value, context: &dyn Context) -> bool {
-    old.is_null() || Trial { old, context }.is_told_by(conversion)
+pub(crate) fn survives(
+    conversion: &Expr,
+    old: &Value,
+    scrutiny: Scrutiny,
+    context: &dyn Context,
+) -> bool {
+    let trial = Trial {
+        old,
+        scrutiny,
+        context,
+    };
+    old.is_null() || trial.is_told_by(conversion)
+}
+
+/// How a conversion's values are compared with what it makes of them. A migration has written those that failed this
+/// test, so a stored conversion keeps the one of its day. 0.5.0 stored the first two as a `bool`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Scrutiny {
+    None,
+    /// Times and `jsonb` are taken to have all of the text that they were read from.
+    ExceptParsing,
+    Full,
+}
+
+/// The operand that `expression` reads as times or as `jsonb`, which pass over what they have no room for.
+fn parsed(expression: &Expr) -> Option<&Expr> {
+    let operands = expression.children();
+    let operand = *operands.iter().find(|it| !it.columns().is_empty())?;
+    let [from, to] = [operand, expression].map(|it| innermost(&it.ty));
+    let is_parsed = match expression.kind {
+        _ if is_time(&to) => is_spelt(&from) || from.category() == Category::Numeric,
+        // To a function, a text is only a string.
+        ExprKind::Call { .. } => to.is(&Type::JSONB) && from.is(&Type::JSON),
+        _ => to.is(&Type::JSONB) && is_spelt(&from),
+    };
+    is_parsed.then_some(operand)
+}
+
+fn innermost(data_type: &Type) -> Type {
+    let base = data_type.base();
+    base.element().map_or(base.clone(), |it| it.base().clone())
+}
+
+fn is_time(data_type: &Type) -> bool {
+    matches!(
+        data_type.category(),
+        Category::DateTime | Category::Timespan
+    )
 }
 
 /// The operand that an expression always gives whole: in another type, unit or case, or with something added.
@@ -60,6 +108,7 @@ fn restated(expression: &Expr) -> Option<&Expr> {
 /// One value on its way through a conversion.
 struct Trial<'a> {
     old: &'a Value,
+    scrutiny: Scrutiny,
     context: &'a dyn Context,
 }
 
@@ -75,7 +124,29 @@ impl Trial<'_> {
         cast.ok()
     }
 
+    /// Whether `expression` passes over a part of the value that it [reads](parsed).
+    fn is_dropped_in_parsing(&self, expression: &Expr) -> Option<bool> {
+        let operand = parsed(expression).filter(|_| self.scrutiny == Scrutiny::Full)?;
+        let (value, from) = (self.value(operand)?, operand.ty.base());
+        let text = self.cast(&value, from, &Type::TEXT)?;
+        let text = text.as_str()?;
+        if is_time(&innermost(&expression.ty)) {
+            return Some(is_finer_than_microseconds(text));
+        }
+        let to = match expression.kind {
+            ExprKind::Cast { .. } => expression.ty.base().clone(),
+            _ => from
+                .element()
+                .map_or(Some(Type::JSONB), |_| Type::from_name("_jsonb"))?,
+        };
+        let read = self.cast(&self.cast(&value, from, &to)?, &to, &Type::TEXT)?;
+        Some(lacks_member(read.as_str()?, text))
+    }
+
     fn is_told_by(&self, expression: &Expr) -> bool {
+        if self.is_dropped_in_parsing(expression) == Some(true) {
+            return false;
+        }
         if let Some(operand) = restated(expression) {
             return self.is_told_by(operand);
         }
@@ -207,6 +278,21 @@ impl Trial<'_> {
         }
         Some(self.cast(after, to, from)? == *before)
     }
+}
+
+/// Whether the text of what was `read` as `jsonb` lacks a member of the JSON that was `written`, whose key was repeated.
+pub(crate) fn lacks_member(read: &str, written: &str) -> bool {
+    // Each has a colon. Those in strings are the same on both sides, but may have been escaped.
+    let colons = |it: &str| it.matches(':').count() + it.to_lowercase().matches("u003a").count();
+    colons(read) < colons(written)
+}
+
+/// Whether a fraction in `text` has more than six places that matter.
+fn is_finer_than_microseconds(text: &str) -> bool {
+    text.split('.').skip(1).any(|rest| {
+        let fraction = rest.bytes().take_while(u8::is_ascii_digit);
+        fraction.skip(6).any(|digit| digit != b'0')
+    })
 }
 
 fn is_unique<'a>(result: &Expr, all: impl Iterator<Item = &'a Expr>) -> bool {

@@ -23,9 +23,8 @@
 //! A fence must stand even if its branch is abandoned. No conversion comes after both branches, so a
 //! cell that is written in the knowledge of both names a mix of the two ids. See [`mixed_name`].
 //!
-//! A value that does not survive a step is listed (`survival.rs`), unless the migration has seen it. If a `USING` masks
-//! such a value, the migration replaces it. If only the cast rounds it, the original stays for another branch that may win,
-//! and its cell names a mix of its old name and the step.
+//! A value that does not survive a step is listed (`survival.rs`), unless the migration has seen it. The migration replaces
+//! each such value (but see `overruled_casts.rs`). 0.5.0 left one that only the cast rounds, and had its cell name a mix of its old name and the step.
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -40,7 +39,7 @@ use siding_values::{
 use super::catalog::Oid;
 use super::catalog::identity::{cell_id, stable_hash};
 use super::layout::evaluate;
-use super::survival::{keeps_all, survives};
+use super::survival::{Scrutiny, keeps_all, survives};
 
 /// Identifies a conversion among those of its column.
 pub(crate) type ConversionId = NonZeroU32;
@@ -86,8 +85,8 @@ pub(crate) enum Method {
         asked: Expr,
         whole: Expr,
         environment: Environment,
-        /// Whether even `whole` may lose something, as `left` or rounding does. Such a value is converted, and listed too.
-        is_compared: bool,
+        /// Set if even `whole` may lose something, as `left` or rounding does. Such a value is converted, and listed too.
+        scrutiny: Scrutiny,
     },
 }
 
@@ -106,14 +105,15 @@ impl Method {
         }
     }
 
+    fn scrutiny(&self) -> Scrutiny {
+        match self {
+            Self::Cut { scrutiny, .. } => *scrutiny,
+            _ => Scrutiny::None,
+        }
+    }
+
     fn is_compared(&self) -> bool {
-        matches!(
-            self,
-            Self::Cut {
-                is_compared: true,
-                ..
-            }
-        )
+        self.scrutiny() != Scrutiny::None
     }
 
     fn is_replay(&self) -> bool {
@@ -509,13 +509,23 @@ impl TypeHistory {
         .is_ok_and(|(_, answer)| answer)
     }
 
-    /// What a cell that names `named` is to name once the last step has seen its value. `None` if no name can say that.
-    pub fn name_as_seen(&self, named: Option<ConversionId>) -> Option<ConversionId> {
-        let (last, other) = self.unmix(named);
-        let step = self.last_step().filter(|it| it.method.is_compared())?;
-        other
-            .is_none_or(|it| it.method.is_compared())
-            .then(|| mixed_name(last, step))
+    /// Whether a conversion that may round values is abandoned here, and was not in an `earlier` history.
+    pub fn abandons_rounding_since(&self, earlier: &Self) -> bool {
+        let is_new = |id| earlier.abandoned.iter().all(|it| it.id != id);
+        let mut abandoned = self.abandoned.iter();
+        abandoned.any(|it| it.method.is_compared() && is_new(it.id))
+    }
+
+    /// Whether a cell that names `named` has been through abandoned conversions, which can have lost a part of its value
+    /// by their casts and in no other way. A cast that cuts a text short may be a mask.
+    pub fn was_only_cast_aside(&self, named: Option<ConversionId>) -> bool {
+        let is_no_mask = |step: &&Conversion| {
+            let [whole, asked] = [true, false].map(|it| step.method.replayed(it));
+            whole == asked && whole.is_none_or(|(using, _)| keeps_all(uncast(using)))
+        };
+        self.origin(named).is_some_and(|Origin { detour, .. }| {
+            detour.iter().any(|it| it.method.is_compared()) && detour.iter().all(is_no_mask)
+        })
     }
 
     /// How many of the steps have seen the value of a cell that they have not converted.
@@ -551,14 +561,17 @@ impl TypeHistory {
             {
                 let old = cell::decode(converted.as_deref().unwrap_or(written), &step.from)?;
                 let new = evaluate(expression, std::slice::from_ref(&old), environment)?;
+                let scrutiny = step.method.scrutiny();
                 let is_last = place + 1 == self.steps.len();
                 let is_asked = question == Some(Question::IsListed);
                 let is_late = place >= seen && step.rank <= time;
                 if step.method.is_compared() && is_late && (is_asked || !is_last) {
-                    is_listed |= !survives(expression, &old, environment);
+                    is_listed |= !survives(expression, &old, scrutiny, environment);
                 }
                 answer |= match question {
-                    Some(Question::IsMasked) => !survives(uncast(expression), &old, environment),
+                    Some(Question::IsMasked) => {
+                        !survives(uncast(expression), &old, scrutiny, environment)
+                    }
                     _ => is_listed,
                 };
                 if is_last && data_type.definition().is_none() {

@@ -2,7 +2,7 @@
 CREATE TABLE settings (id int PRIMARY KEY, name text CONSTRAINT names UNIQUE, value text, region int NOT NULL DEFAULT 3);
 CREATE INDEX by_value ON settings (value);
 CREATE VIEW shown AS SELECT (SELECT count(*) FROM settings), string_agg(name || '=' || value, ',' ORDER BY name) FROM settings;
-CREATE VIEW listed AS SELECT kind, row_data->>'name' AS name, row_data->>'value' AS value FROM siding.conflicts ORDER BY 1, 2, 3;
+CREATE VIEW listed AS SELECT kind, row_data->>'name' AS name, row_data->>'value' AS value FROM siding.conflicts WHERE kind <> 'removed' ORDER BY 1, 2, 3;
 SELECT siding.set_duplicates('by_value', 'set_aside');
 --> ERROR 22023
 SELECT siding.set_duplicates('settings', 'set_aside');

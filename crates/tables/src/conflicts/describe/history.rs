@@ -203,7 +203,7 @@ impl HistoryRows {
 
 impl Describer<'_> {
     /// The column whose values `cell` has, as queries read it or last did.
-    fn column_today(&self, table: TableId, cell: ColumnId) -> Option<Column> {
+    pub(super) fn column_today(&self, table: TableId, cell: ColumnId) -> Option<Column> {
         let stored =
             (self.column_ever(table.0, cell)).or_else(|| self.sum_with_tallies(table.0, cell))?;
         let table = self.catalog.table(table.0);

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use siding_store::{BlobRef, ColumnId, RowId};
+use siding_store::{ColumnId, RowId};
 use siding_values::{
     Category, Context, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, builtins, cell,
     error,
@@ -22,7 +22,7 @@ use crate::schema::keys::Reference;
 use crate::schema::large::{ByteUse, Owner};
 use crate::schema::layout::{CellSource, Decoder};
 use crate::schema::row_version::{RowChanges, RowVersion};
-use crate::schema::survival::{is_hash, is_text, keeps_all};
+use crate::schema::survival::{Scrutiny, is_hash, is_text, keeps_all};
 use crate::schema::type_history::{Environment, Formula, Method};
 use crate::schema::witness::Witness;
 use crate::schema::{conversions, policies, scopes};
@@ -167,29 +167,12 @@ impl Transaction {
                 && (!value.is_null() || has_value(new_column, &owner, version)?);
             // Even so, it must beat what another node makes of an older write of the cell.
             let has_moved = from != to && version.cell_value(from)?.is_some();
-            let history = &new_column.storage.history;
-            let (named, written) = cell::split_conversion(&stored);
             // Left as it is, it would pass for late. And what a mask hides would go to whoever gains the row.
             let is_lost = (is_mask || new_column.loses_part(&stored))
                 && version.cell_value(from)?.is_some()
                 && !old_column.is_behind_fence_in(version)?;
             if !is_listed && (!reads_the_same || has_moved || is_lost) {
-                let storage = &old_column.storage;
-                let is_only_rounded = reads_the_same
-                    && !(has_moved
-                        || is_mask
-                        || storage.has_rival_type
-                        || storage.was_cast_in_format_2)
-                    && BlobRef::decode(&stored).is_none()
-                    && !history.masks(named, written, &new_column.data_type);
-                if is_only_rounded && let Some(seen) = history.name_as_seen(named) {
-                    let mut bytes = Vec::new();
-                    cell::write_conversion(Some(seen), &mut bytes);
-                    bytes.extend(written);
-                    conversions::push_cell(&mut changes.cells, version, (from, to), &bytes);
-                } else {
-                    conversions::push(changes, version, from, (&new, new_column), &value)?;
-                }
+                conversions::push(changes, version, from, (&new, new_column), &value)?;
                 new_row[new_position] = value;
             }
             if !witnessed.is_empty() {
@@ -352,7 +335,10 @@ fn choose_method(table: &Table, position: usize, convert: &Expr, context: &dyn C
                 asked: expression,
                 whole,
                 environment,
-                is_compared,
+                scrutiny: match is_compared {
+                    true => Scrutiny::Full,
+                    false => Scrutiny::None,
+                },
             }
         };
     }

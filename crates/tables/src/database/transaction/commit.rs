@@ -20,8 +20,8 @@ use super::policies::PolicyWrites;
 use super::priority::UpdateInputs;
 use super::rescoping::{ClosedRows, is_alone, move_table};
 use super::set_aside::Cause;
-use super::{Transaction, copies, twins};
-use crate::conflicts::{self, removals};
+use super::{Transaction, copies, removed_rows, twins};
+use crate::conflicts;
 use crate::database::moving::itinerary::Itinerary;
 use crate::derive::flaws;
 use crate::derive::lost_updates::{Columns, repeats};
@@ -400,7 +400,7 @@ impl Transaction {
             hidden_deletes,
             is_undo,
             written_back: None,
-            rows_left_to_history: 0,
+            rows_to_keep: Vec::new(),
             touched: Vec::new(),
             parent_key_cells: Vec::new(),
             together: Vec::new(),
@@ -436,11 +436,8 @@ impl Transaction {
                 writer.written_back = late.map(|late| (cells, late));
             }
             writer.write_table(&latest, &table)?;
-            let (store, rows) = (
-                self.database().store(),
-                std::mem::take(&mut writer.rows_left_to_history),
-            );
-            removals::record(store, (table.oid, None), rows, &mut writer.draft)?;
+            let rows = std::mem::take(&mut writer.rows_to_keep);
+            removed_rows::keep_overwritten(self, &latest, (table.oid, &rows), &mut writer.draft)?;
         }
         let RowWriter {
             mut draft,
@@ -475,6 +472,7 @@ impl Transaction {
                 self.record_empty_refresh(sweep, catalog, &latest, &mut draft)?;
             }
         }
+        removed_rows::keep_dropped(self, &sweeps, catalog, &mut draft)?;
         for (_, dismissal) in dismissed {
             if dismissal.seen.is_visible() {
                 closed_rows.allow_write(dismissal.key, &dismissal.seen)?;
@@ -573,15 +571,6 @@ impl Transaction {
         };
         let mut duplicates =
             Duplicates::new(&as_copied, table).filter(|_| may_live_on && sweep.was_used);
-        let column = match kind {
-            SweepKind::EraseDropped(at) => Some(&table.columns[*at]),
-            _ => None,
-        };
-        let is_drop =
-            (is_dropped || column.is_some()) && table.materialized.is_none() && self.has_peers();
-        let copied =
-            self.copied_cells(table, late.as_ref().map_or(&[], LateWrites::earlier_copies));
-        let (authors, mut rows_of_peers) = (self.authors(seen), 0);
         for row in seen.rows(TableId(table.oid)).documents() {
             self.reader.interrupt.check()?;
             let (key, mut document) = row.map_err(from_store)?;
@@ -610,11 +599,6 @@ impl Transaction {
             let mut spared = Vec::new();
             if flawed.contains(&key) && !matches!(kind, SweepKind::EraseConverted(_)) {
                 spared = take_listed_values(catalog_of(seen), key, &mut document);
-            }
-            if is_drop {
-                let is_removed =
-                    |cell| (column.is_none() || cells.contains(&cell)) && !copied.contains(&cell);
-                rows_of_peers += u64::from(authors.has_peers_write(&document, is_removed)?);
             }
             match kind {
                 SweepKind::Delete => {
@@ -652,13 +636,12 @@ impl Transaction {
                     .map_err(from_store)
             })?;
         }
-        let store = self.database().store();
-        removals::record(store, (table.oid, column), rows_of_peers, draft)
+        Ok(())
     }
 }
 
 /// Takes the cells out of a row that no query shows as they were written.
-fn take_listed_values(catalog: &Catalog, key: RowKey, row: &mut Document) -> Vec<Cell> {
+pub(super) fn take_listed_values(catalog: &Catalog, key: RowKey, row: &mut Document) -> Vec<Cell> {
     let listed = flaws::listed_cells(catalog, key, row);
     let cells = std::mem::take(row).into_cells().into_iter();
     let (taken, rest) = cells.partition(|cell| listed.contains(&cell.column));
@@ -739,7 +722,7 @@ struct RowWriter<'a> {
     /// The cells of that table that are written back from a copy, and what has arrived too late for it.
     written_back: Option<(Vec<ColumnId>, LateWrites)>,
     /// The rows in which such a write is overwritten, and has no cell to be listed from.
-    rows_left_to_history: u64,
+    rows_to_keep: Vec<RowKey>,
     /// Of the table that is being written.
     parent_key_cells: Vec<ColumnId>,
     together: Vec<usize>,
@@ -901,7 +884,7 @@ impl RowWriter<'_> {
             Some((cells, late)) => late.keep_overwritten((table, key), version, cells)?,
             None => (Vec::new(), false),
         };
-        self.rows_left_to_history += u64::from(is_any_left);
+        self.rows_to_keep.extend(is_any_left.then_some(key));
         let overwritten = overwritten.iter().map(|(cell, value)| (*cell, &value[..]));
         let new_key = self.locator.key(key, &seen, location.scope)?;
         let is_written = |cell: ColumnId| {

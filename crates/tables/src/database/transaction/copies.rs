@@ -376,15 +376,6 @@ impl Transaction {
         !state.definitions.is_empty() || state.copies.has(table)
     }
 
-    /// The cells of those of a table's columns that this transaction, or one of the `earlier` copies, has written elsewhere.
-    pub(super) fn copied_cells(&self, table: &Table, earlier: &[CopyRecord]) -> Vec<ColumnId> {
-        let mut copied =
-            BTreeSet::from_iter(self.state.lock().copies.copied.iter().map(|it| it.source));
-        copied.extend(earlier.iter().flat_map(|it| &it.objects));
-        let columns = table.columns.iter().filter(|it| copied.contains(&it.oid));
-        columns.map(|it| it.storage.cell).collect()
-    }
-
     /// Whether a query has given the table's values to the client or a function.
     pub(super) fn has_queried(&self, table: Oid) -> bool {
         self.state.lock().copies.queried.contains(&table)

@@ -25,13 +25,13 @@ use foldhash::HashMap;
 use siding_store::{BlobRef, Cell, ColumnId, Document, NodeId, Record, RowId, RowKey, TableId};
 use siding_values::Result;
 
-use super::copy_records::{CopyRecord, EarlierCopies};
+use super::copy_records::EarlierCopies;
 use super::{Isolation, LockedRow, State, Transaction};
 use crate::database::locks::TableLock;
 use crate::derive::catalog_of;
 use crate::errors::{concurrent, from_store, schema_moved};
 use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::identity::{COLUMN_CELLS, is_temporary};
+use crate::schema::catalog::identity::is_temporary;
 use crate::schema::catalog::stored::DEFINITIONS;
 use crate::schema::catalog::{Catalog, Column, Definition, Oid, Table};
 use crate::schema::late_defaults::FILLED_AT;
@@ -560,10 +560,6 @@ impl LateWrites {
         self.authors.seen_by_copy.is_some()
     }
 
-    pub fn earlier_copies(&self) -> &[CopyRecord] {
-        self.authors.seen_by_copy.as_deref().unwrap_or_default()
-    }
-
     /// The cells that keep those late values of a row's `cells` which `version` overwrites, so that they are listed.
     /// Also whether there is one that no cell can keep.
     pub fn keep_overwritten(
@@ -593,7 +589,7 @@ impl LateWrites {
             let keeper = cell_for_overwritten(cell);
             if BlobRef::decode(old).is_some() || document.cell(keeper).is_some_and(|it| !it.erased)
             {
-                // After an earlier transaction's copy a retry would fail again, so the value is left to the history.
+                // After an earlier transaction's copy a retry would fail again, so a `removed` entry keeps the row.
                 let as_began = self.first.document(key).map_err(from_store)?;
                 if self.follows_earlier_copy() && as_began == document {
                     is_any_left = true;
@@ -707,23 +703,6 @@ pub(super) struct Authors {
 }
 
 impl Authors {
-    /// Whether another node has written one of the row's values that `is_meant`.
-    pub fn has_peers_write(
-        &self,
-        document: &Document,
-        is_meant: impl Fn(ColumnId) -> bool,
-    ) -> Result<bool> {
-        for cell in document.all_cells() {
-            if COLUMN_CELLS.contains(&cell.column.0)
-                && is_meant(cell.column)
-                && self.is_unseen(false, document, cell)?
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// Whether `cell`, which is one of `document`'s, came by a merge and is newer than `earlier`.
     fn is_late(&self, earlier: &Document, document: &Document, cell: &Cell) -> Result<bool> {
         let is_known = earlier

@@ -8,6 +8,7 @@ use siding_values::{Result, Value, cell};
 
 use super::Transaction;
 use super::commit::erase;
+use crate::conflicts::removals::{self, shelf::Shelf};
 use crate::conflicts::{self, DISMISSED_RELEASES};
 use crate::derive::flaws::{self, Flaw};
 use crate::derive::lost_updates::Columns;
@@ -38,6 +39,8 @@ enum Remedy {
     },
     /// For `incomplete` entries, whose rows stay as they are. These keys record that they were dismissed.
     Record(Vec<RowKey>),
+    /// For a `removed` entry, whose rows go as far as this snapshot has them.
+    Discard(Shelf, siding_store::Snapshot),
 }
 
 impl Transaction {
@@ -55,11 +58,17 @@ impl Transaction {
             .unwrap_or(RowKey::new(DISMISSED_RELEASES, row));
         let seen = shown.stored.document(key).map_err(from_store)?;
         let remedy = match catalog.table(key.table.0) {
+            _ if key.table == DISMISSED_RELEASES
+                && let Some(shelf) = Shelf::of_entry(row)
+                && (removals::listed(&shown.stored)?.iter()).any(|it| it.id == row) =>
+            {
+                Some(Remedy::Discard(shelf, shown.stored.clone()))
+            }
             _ if key.table == DISMISSED_RELEASES => {
                 let mut rowless = conflicts::incomplete(&shown.stored)?;
                 rowless.extend(conflicts::dropped_definitions(&shown.stored)?);
                 rowless.extend(conflicts::repeated_undos(&shown.stored)?);
-                rowless.extend(conflicts::removals::entries(&shown.stored)?);
+                rowless.extend(removals::entries(&shown.stored)?);
                 rowless.extend(conflicts::overruled_scopes(&shown.stored)?);
                 let unsalvaged = conflicts::salvage_losses(&shown.stored)?;
                 let mut records = Vec::new();
@@ -176,13 +185,16 @@ impl Dismissal {
                 });
                 draft.adopt(*key, Document::from_cells(cells.collect()))
             }
-            Remedy::Record(records) => {
-                for record in records {
-                    let values = [(ColumnId::FIRST_USER, cell::to_vec(&Value::Bool(true)))];
-                    draft.update(*record, Document::EMPTY, Location::GLOBAL, values)?;
-                }
-                Ok(())
+            Remedy::Record(records) => records.iter().try_for_each(|it| record(*it, draft)),
+            Remedy::Discard(shelf, seen) => {
+                shelf.clear(seen, draft)?;
+                record(*key, draft)
             }
         }
     }
+}
+
+fn record(dismissal: RowKey, draft: &mut WriteSet) -> siding_store::Result<()> {
+    let values = [(ColumnId::FIRST_USER, cell::to_vec(&Value::Bool(true)))];
+    draft.update(dismissal, Document::EMPTY, Location::GLOBAL, values)
 }

@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use siding_store::ColumnId;
+use siding_store::{ColumnId, TableId};
 
 use super::{Definition, Oid};
 
@@ -52,6 +52,26 @@ pub fn array_type_oid(element: Oid) -> Oid {
 /// The OID of the row type of a table or view.
 pub fn row_type_oid(relation: Oid) -> Oid {
     relation + 2
+}
+
+/// The store's table for what the drop of a table or a column keeps. See `conflicts/removals.rs`.
+pub(crate) fn shelf_of_drop(object: Oid) -> TableId {
+    TableId(object + 1)
+}
+
+/// The inverse of [`shelf_of_drop`].
+pub(crate) fn object_of_shelf(shelf: TableId) -> Option<Oid> {
+    (shelf.0 % SPACING == 1).then(|| shelf.0 - 1)
+}
+
+/// A shelf that is no drop's.
+pub(crate) fn other_shelf(name: u128) -> TableId {
+    TableId(hash_within(&name, FIRST_OID, FIRST_TEMPORARY_OID) / SPACING * SPACING + 2)
+}
+
+/// No relation has such an id.
+pub(crate) fn is_shelf(table: TableId) -> bool {
+    is_users(table.0) && !table.0.is_multiple_of(SPACING)
 }
 
 /// The first 128 bits of a hash that is the same on every node.

@@ -1,0 +1,41 @@
+# Keeping what a drop removes
+
+## The problem
+
+A peer's write can arrive after a table was copied and before it is dropped. Siding guesses which statements were copies, and lists what those missed. A study counted 30 bug pages for each 1,000 lines of that guessing, against 4 for the whole product.
+When the guess failed, the drop left one `removed` entry that pointed to the history. Ordinary updates emptied a history of 2 MB in seconds, and the entry outlived its values (LOSSES-1). A noticed copy also excused the drop from leaving any entry, though an
+unnoticed one might be the one in use (SCHEMA-1).
+
+## The rule
+
+A drop keeps every row in which it removes another node's value, until its entry is dismissed. It never asks about copies, and the excuse `copied_cells` is deleted. The guessing stays, frozen, since it says which of the rows a copy lacks:
+the study tried forgetting copies between transactions, which would free about 800 lines, and broke 61 of 161 cases.
+
+| where the rows go, by reasoning | verdict |
+| --- | --- |
+| The history, exempt from trimming | It is each depot's own, and a depot that joins later has none. |
+| The erased cells themselves | Every tablet would be sent the table again, and keep it. |
+| A system table, as the archive of lost updates is | The store knows large values only in users' tables. |
+| Deleted rows of the same table, in the depots' scope | Moves, sweeps, the history and the list of conflicts would each have to pass over them. |
+| **A table id of their own, among the users', with no definition** | Chosen. Sync, backups and the collection of files need no change. |
+
+The rows are cells as they were stored, and are read as the history's are. To store them as JSON would double a `bytea`, and could make a row too large to drop. A sum is stored as its total.
+They go into the drop's own draft, which spills to disk. Files get a second name by a hard link, and the commit holds a path for each. A file that has yet to arrive is found by its hash, as after an undo.
+
+A drop also ends the lost updates of what it drops. Those are other nodes' values that nobody has seen, so they are kept too.
+
+## Restores and forks
+
+The kept rows are written aside: a restored depot must not wait for a part that no tablet has. But then it gets the drop back from a tablet, and erases what its backup had. So the record went from the depots' scope to the global one, and
+a full depot that merges a drop without its rows keeps its own, from the snapshot before the merge. Ids are hashes of the values, so two depots that do so write each row once, and two that drop on both sides of a fork keep both versions.
+
+A value that was written after the backup, and dropped before the restore, is on no disk. The entry counts it. So it does if the depot crashes between that merge and its own commit; the values are then in the backup.
+To have tablets erase only once the drop is safe would close that, but erasure is how a late write is told from a seen one.
+
+## Tests
+
+`random_migrations_leave_each_peers_value_visible_listed_or_kept` mixes two tablets' writes, absences and twelve migrations, restores the depot to before the last three, turns a history of 2 MB over, and looks for every value.
+
+## Cost
+
+Full depots hold a dropped table until someone dismisses its entry, and the documented rebuild now leaves one. A drop reads its table twice. The kept rows have scattered ids, so they pack badly. None of this was timed.
