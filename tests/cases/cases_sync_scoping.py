@@ -4,7 +4,7 @@ import os
 import psycopg
 from rig import answer, case, connect, errors, listed, until
 from steps_schema import take_schema
-from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, comes_to, founder, leave
+from steps_sync import DEFECTS, NOTES, TWO_DEFECTS, back_up, comes_to, founder, leave
 
 FREEZE = ["SELECT siding.set_scope_column('defects', 'region', freeze => true)", "SELECT siding.set_scope_parent('notes', 'defect', freeze => true)"]
 
@@ -19,6 +19,14 @@ def move_out_of_the_depots_sight(f, depot, lost, last, rules):
         if node is lost or lost in node.peers:
             node.links[depot.name].cut()
     last.start()
+
+
+def take_over_the_roll_call(f, depot):
+    """Every node must answer the new owner of the schema. That asks them at its first attempt to move, which a backup sets off."""
+    take_schema(depot)
+    back_up(f, depot)
+    f.settle()
+    f.require(comes_to(f, "set-up", depot, "SELECT value FROM siding.rules WHERE rule = 'awaits'", []), "set-up: no roll call")
 
 
 @case("loss", "SYNC-61")
@@ -68,8 +76,8 @@ def release_of_a_lost_move_out_of_the_global_scope_hides_the_row(f):
     depot.run(["ALTER TABLE defects ALTER region SET NOT NULL", DEFECTS[1]])
     second.heal()
     f.settle()
+    take_over_the_roll_call(f, lost)
     lost.cut(), first.links["depot"].cut()
-    take_schema(lost)
     lost.rows("UPDATE defects SET region = 2")
     f.require(until(lambda: not first.rows("TABLE defects"), 60), "set-up: the move did not arrive")
     lost.kill(), first.links["lost"].cut()
@@ -119,8 +127,8 @@ def released_half_of_a_move_out_of_the_global_scope_turns_up_after_all(f):
     depot.run(["ALTER TABLE defects ALTER region SET NOT NULL", DEFECTS[1]])
     second.heal()
     f.settle()
+    take_over_the_roll_call(f, lost)
     lost.cut(), first.links["depot"].cut(), second.links["depot"].cut()
-    take_schema(lost)
     lost.rows("UPDATE defects SET region = 2")
     f.require(until(lambda: not first.rows("TABLE defects") and second.rows("SELECT FROM defects WHERE region = 2"), 60), "set-up: the move did not arrive")
     lost.kill(), first.links["lost"].cut(), second.links["lost"].cut()

@@ -16,6 +16,7 @@
 mod format_2;
 mod format_4;
 mod format_7;
+mod format_9;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -52,7 +53,7 @@ pub enum Format {
     Seven,
     /// That of 0.4.0. The next one only has more kinds of cells and records.
     Eight,
-    /// That of 0.5.0. The present one only has more kinds of cells and records.
+    /// That of 0.5.0.
     Nine,
     Present,
 }
@@ -94,6 +95,7 @@ impl Format {
         }
         if self <= Self::Nine {
             locals.insert(ROWS_TO_MEND.to_vec(), Vec::new());
+            format_9::upgrade_locals(locals);
         }
         Ok(())
     }

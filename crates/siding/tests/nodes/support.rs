@@ -81,6 +81,19 @@ pub fn siding(command: &str, folder: &Path) -> Command {
     siding
 }
 
+/// The operator's part in a table's first move to scopes. Tells whether closed rows on `depot` had every answer, and so may have moved now.
+///
+/// It does not ask whether a second depot has them, since the depot may be yet to hear that.
+pub fn back_up_if_awaited(depot: &Node) -> bool {
+    let waiting = "SELECT object FROM siding.rules WHERE rule = 'closed_rows'
+        EXCEPT SELECT object FROM siding.rules WHERE rule = 'awaits'";
+    if depot.rows(waiting).is_empty() {
+        return false;
+    }
+    succeeds(siding("backup", depot.data()).arg(depot.data().with_extension("latest")));
+    true
+}
+
 /// Whether a program succeeded, and all that it printed. It must not crash.
 pub fn outcome(command: &mut Command) -> (bool, String) {
     let output = command.output().unwrap();

@@ -19,8 +19,8 @@ use siding_values::{Result, error};
 
 use super::Database;
 use super::merged_migrations::MergedMigrations;
+use super::moving::former_spares::{self, Spares};
 use super::moving::itinerary::Itinerary;
-use super::moving::spares::{self, Spares};
 use super::moving::{self, Occasion, Progress, rescue};
 use super::upkeep::Upkeep;
 use crate::conflicts::parentless;
@@ -30,6 +30,7 @@ use crate::derive::StoredSchema;
 use crate::derive::lost_updates::archive;
 use crate::derive::lost_updates::tidying::{self, Tidier};
 use crate::derive::note::Note;
+use crate::derive::overtaken::CLAIMS;
 use crate::errors::from_store;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
@@ -53,6 +54,9 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
 /// How long they are left while compaction is behind, when each look-up would ask many files. A depot's rush and the
 /// compaction after it take up to three minutes.
 const PATIENCE_WITH_COMPACTION: Duration = Duration::from_secs(300);
+
+/// How long other depots are waited for, to say whether they have forwarded writes.
+const SAFETY_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Orphans are looked at after every write, and however many there are, that must take only a small part of a core.
 const REST_PER_REVIEW: u32 = 20;
@@ -88,6 +92,8 @@ struct Work {
     migrations: MergedMigrations,
     tidier: Tidier,
     spares: Spares,
+    /// Whether notes may tell of rows whose rescue no running merge will see to. It is held while they are gone through.
+    may_owe_rescues: Mutex<bool>,
 }
 
 /// Apart from the rest, since the store keeps its listeners for good and must not keep itself.
@@ -141,6 +147,7 @@ impl Checker {
             migrations: MergedMigrations::default(),
             tidier: Tidier::default(),
             spares: Spares::default(),
+            may_owe_rescues: Mutex::new(true),
         });
         Self {
             work,
@@ -218,6 +225,21 @@ impl Checker {
         self.work.bell.ring();
     }
 
+    pub fn tend_closed_rows(&self, occasion: Occasion) {
+        self.work.tend_closed_rows(occasion);
+    }
+
+    pub fn finish_rescues(&self) -> Result<()> {
+        let work = &self.work;
+        let mut may_owe_rescues = work.may_owe_rescues.lock();
+        if *may_owe_rescues {
+            let _settling = work.settling.lock();
+            rescue::settle_all(&work.store, || work.snapshot())?;
+            *may_owe_rescues = false;
+        }
+        Ok(())
+    }
+
     pub fn hurry(&self) {
         self.work.should_hurry.store(true, Ordering::Relaxed);
     }
@@ -253,6 +275,7 @@ impl Work {
                     put_off_at = None;
                 }
             }
+            self.tend_claims(Occasion::AtLeisure);
             self.tend_closed_rows(Occasion::AtLeisure);
             let owes_check = self.ownership.owes_check().unwrap_or(false);
             if owes_check || put_off_at.is_some() || !self.overheard.lock().is_empty() {
@@ -298,8 +321,29 @@ impl Work {
                 Ok(())
             }));
             self.report(self.rescue_collected_rows());
+        } else if is_urgent {
+            *self.may_owe_rescues.lock() = true;
+        }
+        if stored.last_merge_into(CLAIMS) == stored.last_merge() {
+            self.tend_claims(Occasion::AfterMerge);
         }
         self.tend_closed_rows(Occasion::AfterMerge);
+    }
+
+    fn tend_claims(&self, occasion: Occasion) {
+        let stored = self.store.snapshot();
+        if stored.row_count(CLAIMS) == 0 || *stored.holdings() != ScopeSet::Everything {
+            return;
+        }
+        // Nothing in the store tells when waiting claims become safe.
+        self.bell.ring();
+        if let Some(interpreter) = self.interpreter.get().filter(|it| it.is_ready()) {
+            let _settling = self.settling.lock();
+            self.report(moving::forwarding::tend_claims(&self.store, &|heads| {
+                Ok(occasion == Occasion::AtLeisure
+                    && interpreter.are_safe(heads, SAFETY_PATIENCE)?)
+            }));
+        }
     }
 
     fn tend_closed_rows(&self, occasion: Occasion) {
@@ -357,7 +401,7 @@ impl Work {
 
     fn see_to_spares(&self, carriers: &[RowKey]) -> Result<()> {
         let _settling = self.settling.lock();
-        spares::take_back(&self.store, carriers, || self.snapshot())?;
+        former_spares::take_back(&self.store, carriers, || self.snapshot())?;
         self.spares.review(&self.store)
     }
 
@@ -407,7 +451,7 @@ impl Work {
         let _turn = self.turn.lock();
         // Each orphan that was here when these keys were written is a suspect by the review.
         let own_keys = heirs::own_keys(&self.store.snapshot())?;
-        let carriers = spares::carriers(&self.store.snapshot())?;
+        let carriers = former_spares::carriers(&self.store.snapshot())?;
         self.clear_notes()?;
         self.report(self.see_to_spares(&carriers));
         let start = Instant::now();
