@@ -1,5 +1,5 @@
 """What the lists say after a delete, its undo, or a drop."""
-from rig import case, expected_failure
+from rig import case
 from steps_merges import pause, resume
 from steps_policies import STOCK, entries, last_id, undo
 
