@@ -21,6 +21,13 @@ def move_out_of_the_depots_sight(f, depot, lost, last, rules):
     last.start()
 
 
+def take_over_the_roll_call(f, depot):
+    """Every node must answer the new owner of the schema."""
+    take_schema(depot)
+    f.settle()
+    f.require(comes_to(f, "set-up", depot, "SELECT value FROM siding.rules WHERE rule = 'awaits'", []), "set-up: no roll call")
+
+
 @case("loss", "SYNC-61")
 def release_of_a_lost_scoping_erases_other_regions(f):
     """A depot gives a table its scopes and is lost, and only a tablet of region 1 has heard. The other depot has every row, and must keep them."""
@@ -68,8 +75,8 @@ def release_of_a_lost_move_out_of_the_global_scope_hides_the_row(f):
     depot.run(["ALTER TABLE defects ALTER region SET NOT NULL", DEFECTS[1]])
     second.heal()
     f.settle()
+    take_over_the_roll_call(f, lost)
     lost.cut(), first.links["depot"].cut()
-    take_schema(lost)
     lost.rows("UPDATE defects SET region = 2")
     f.require(until(lambda: not first.rows("TABLE defects"), 60), "set-up: the move did not arrive")
     lost.kill(), first.links["lost"].cut()
@@ -119,8 +126,8 @@ def released_half_of_a_move_out_of_the_global_scope_turns_up_after_all(f):
     depot.run(["ALTER TABLE defects ALTER region SET NOT NULL", DEFECTS[1]])
     second.heal()
     f.settle()
+    take_over_the_roll_call(f, lost)
     lost.cut(), first.links["depot"].cut(), second.links["depot"].cut()
-    take_schema(lost)
     lost.rows("UPDATE defects SET region = 2")
     f.require(until(lambda: not first.rows("TABLE defects") and second.rows("SELECT FROM defects WHERE region = 2"), 60), "set-up: the move did not arrive")
     lost.kill(), first.links["lost"].cut(), second.links["lost"].cut()

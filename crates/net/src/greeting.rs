@@ -25,6 +25,7 @@ use siding_sync::Progress;
 use siding_transport::HopId;
 
 pub use crate::release::VERSION;
+use crate::vouching::SafetyNotice;
 use crate::{Outdated, Release};
 
 const MAGIC: &[u8] = b"siding";
@@ -150,6 +151,7 @@ pub enum Notice {
     /// Between depots: the restored regional depots whose word in the membership is still that of their old folders,
     /// each with the number of links from the sender to it.
     Outdated(BTreeMap<NodeId, u8>),
+    Safety(SafetyNotice),
 }
 
 impl Notice {
@@ -173,7 +175,8 @@ impl Notice {
             | Self::Padding { .. }
             | Self::Restriction { .. }
             | Self::Absorbed { .. }
-            | Self::Outdated { .. } => Level::FIRST,
+            | Self::Outdated { .. }
+            | Self::Safety { .. } => Level::FIRST,
         }
     }
 }
