@@ -71,4 +71,9 @@ So the order is a statement of its own, in the invite's row, committed together 
 
 The study had not tried whether a node that is too old can deliver. It did at the first run, directly, through a mate and through a regional depot, with attachments.
 One gap was found by thinking and not by a test: a regional depot that was too old heard of revocations but not of wipe orders, so a lost tablet that called only that depot was never wiped.
-Orders now travel as notices too.
+Orders now travel as notices too. Another came from reading `siding.is_safe()` beside this: it counted only the depots in the node's own list, which one that is too old never updates.
+It now also counts a depot that it meets. One that it neither knows nor meets still counts for nothing, and an old mate passes none of that depot's receipts on.
+
+The simulation passed 290 seeds with each node's level drawn at random. In 210 of them, 156 nodes were still too old at the end, and all had delivered.
+
+The samples do not pin the cells that a store announces as it merges, such as forwarded writes, or the handshake. Only runs against 0.6.0's own binary can show those.

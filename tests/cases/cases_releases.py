@@ -4,10 +4,11 @@ import random
 import subprocess
 import time
 
-from cases_delivery import add_hub
+from cases_delivery import add_hub, back_up
+from cases_safety import becomes_safe
 from rig import LAN, answer, case, connect, errors, until
 from steps_photos import ATTACH, SCOPE, TABLE, count, delivered, digest, go_offline, read, take
-from steps_region import JOBS, head_office, holders, is_placed, regional, tablet_of
+from steps_region import JOBS, calls, head_office, holders, is_placed, regional, tablet_of
 from steps_store import log
 
 SCHEMA = [TABLE, SCOPE, ATTACH]
@@ -60,6 +61,8 @@ def is_too_old_and_delivers(f, tablet, office, *others):
     tablet.heal(LAN)
     delivers(f, tablet, office, [3, 4])
     f.expect(read(office, 1) == digest(1), f"delivers: {read(office, 1)}")
+    back_up(f, office)
+    becomes_safe(f, tablet, "although it is too old")
     comes_to(f, tablet, FEATURES, [("test_feature", "t", "{tablet}")])
     f.expect("must be upgraded" in str(errors(tablet)), f"says so: {errors(tablet)}")
     f.expect(until(lambda: "must be upgraded" in log(tablet), PATIENCE), "says so: the log does not")
@@ -157,10 +160,26 @@ def nodes_that_are_too_old_deliver_through_each_other(f):
     upgrade(office)
     office.run([ENABLE, "INSERT INTO photos (id, region) VALUES (100, 1)"])
     delivers(f, tablet, office, [1, 2])
+    becomes_safe(f, tablet, "on two depots")
     f.expect("this peer must be upgraded" in str(errors(office)), f"says so: {errors(office)}")
     f.expect([count(node, "id = 100") for node in (north, mate, tablet)] == [0, 0, 0], "receives no rows: one has")
     upgrade(tablet, north, mate)
     comes_to(f, tablet, "SELECT count(*) FROM photos", [("3",)])
+    f.sound()
+
+
+@case("held")
+def tablet_that_is_too_old_is_safe_with_a_depot_that_it_has_never_heard_of(f):
+    depot, tablet = f.pair(*SCHEMA)
+    tablet.stop()
+    upgrade(depot)
+    depot.rows(ENABLE)
+    newer = f.add("newer", [depot], start=False)
+    newer.env["TEST_SIDING_RELEASE"] = "next"
+    newer.enrol()
+    calls(f, tablet, newer).start()
+    delivers(f, tablet, depot, [1, 2])
+    becomes_safe(f, tablet, "on the depot that it knows, and on the new one")
     f.sound()
 
 

@@ -164,6 +164,11 @@ impl Node {
             .any(|it| it.level > connection.agreement.level)
     }
 
+    /// Whether this node knows `peer` only by its hello.
+    pub fn is_unlisted(&self, peer: NodeId) -> bool {
+        matches!(self.membership.roster().member(peer), Ok(None))
+    }
+
     /// Takes in that `peer` is converting its folder. Its copies are safe meanwhile, so no other depot need take them on.
     pub fn note_upgrading(&self, peer: NodeId) {
         if self.is_depot(peer) {

@@ -192,7 +192,11 @@ impl<'a> Safety<'a> {
     fn other_depots_of(&self, scope: ScopeId) -> Result<BTreeSet<NodeId>> {
         let census = self.node.authority.census()?;
         let depots = census.depots.iter().map(|depot| depot.node);
+        // A node that is too old for a feature hears of a new depot only by meeting it.
+        let peers = self.node.connections().into_iter().map(|it| it.peer);
+        let unlisted = peers.filter(|peer| self.node.is_unlisted(*peer));
         Ok(depots
+            .chain(unlisted)
             .filter(|depot| *depot != self.node.id && self.counts(*depot, scope))
             .collect())
     }
