@@ -1,5 +1,7 @@
 //! What needs a forger's access to the statements, or a clock that can be moved. The tests of `net` cover the rest.
 
+mod pins;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

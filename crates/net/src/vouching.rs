@@ -119,3 +119,24 @@ pub(crate) fn kept_in(runs: &[(Kept, u16)]) -> impl Iterator<Item = Kept> {
         .flat_map(|&(kept, count)| std::iter::repeat_n(kept, count.into()));
     each.chain(std::iter::repeat(Kept::Not))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nodes of 0.6.0 sign, check and pass on these, so no later release may change them.
+    #[test]
+    fn what_questions_and_vouchers_sign_is_pinned() {
+        let entry = Entry {
+            dot: Dot::MAX,
+            file: None,
+        };
+        let page = Page {
+            scope: ScopeId(1),
+            entries: vec![entry],
+        };
+        let question = Question::digest(FleetId([2; 32]), NodeId([3; 32]), 4, &page);
+        let voucher = Voucher::digest(question, 5, &[(Kept::BackedUp, 1)]);
+        assert_eq!(voucher[..8], [140, 151, 74, 136, 203, 160, 184, 200]);
+    }
+}

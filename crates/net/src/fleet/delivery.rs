@@ -643,3 +643,33 @@ impl LaneState {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use siding_store::Signature;
+
+    use super::*;
+
+    /// Nodes of 0.6.0 sign, check and pass on these, so no later release may change them.
+    #[test]
+    fn what_enquiries_and_statements_sign_is_pinned() {
+        let (fleet, lanes) = (FleetId([1; 32]), vec![(ScopeId(2), WriterId(3))]);
+        let asked = Enquiry::message(fleet, 4, &lanes);
+        let enquiry = Enquiry {
+            nonce: 4,
+            asker: NodeId([5; 32]),
+            lanes,
+            signature: Signature::from_bytes([6; 64]),
+        };
+        let answered = enquiry.answer(fleet, (7, 8, 9, &[10]));
+        let start = |hash: [u8; 32]| u64::from_be_bytes(*hash.first_chunk().unwrap());
+        assert_eq!(
+            [start(asked), enquiry.id(), start(answered)],
+            [
+                120828201095404569,
+                18175854569815873440,
+                4331944302590660398
+            ]
+        );
+    }
+}

@@ -163,6 +163,88 @@ fn what_is_stored_or_sent_has_its_recorded_shape() {
     );
 }
 
+/// What one node says to another, besides all that these types hold.
+const SENT: [&str; 21] = [
+    "crdt Feature",
+    "crdt Moves",
+    "crdt Testimony",
+    "crdt Archiver",
+    "members Admission",
+    "members Booking",
+    "members DepotState",
+    "members Invite",
+    "members StatedPolicy",
+    "net Hello",
+    "net Notice",
+    "sync Abbreviation",
+    "sync Control",
+    "sync ControlMessage",
+    "sync Data",
+    "sync Early",
+    "sync Message",
+    "sync PassedOn",
+    "crdt Dependency",
+    "crdt Origin",
+    "store CollectedRows",
+];
+/// Each with the crates in which the types that it names are looked for, in order.
+const PEERS_CRATES: [(&str, &[&str]); 5] = [
+    ("net", &["net", "members", "crdt", "sync", "transport"]),
+    ("sync", &["sync", "crdt", "store"]),
+    ("members", &["members", "crdt"]),
+    ("store", &["crdt", "store"]),
+    ("crdt", &["crdt"]),
+];
+
+/// The lines of `formats` that [`SENT`] leads to.
+fn sent_formats(formats: &BTreeSet<String>) -> BTreeSet<&String> {
+    let named = |name: String| {
+        formats
+            .iter()
+            .find(|it| it.starts_with(&format!("{name}: ")))
+    };
+    let mut found = BTreeSet::new();
+    let mut waiting = Vec::from(SENT.map(|name| named(name.to_owned()).expect(name)));
+    while let Some(line) = waiting.pop() {
+        let crates = PEERS_CRATES.iter().find(|it| line.starts_with(it.0));
+        if found.insert(line)
+            && let Some((_, crates)) = crates
+        {
+            for word in line.split(|it: char| !it.is_alphanumeric()) {
+                waiting.extend(crates.iter().find_map(|it| named(format!("{it} {word}"))));
+            }
+        }
+    }
+    found
+}
+
+/// A migration cannot help these, since 0.6.0 goes on sending and reading them. An enum may gain variants at its end, for a later level.
+#[test]
+fn what_level_0_sends_has_its_pinned_shape() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let (present, path) = (
+        present_formats(folder.parent().unwrap()),
+        folder.join("level-0.txt"),
+    );
+    if std::env::var_os("SIDING_WRITE_PINS").is_some() {
+        let lines = sent_formats(&present)
+            .into_iter()
+            .flat_map(|line| [line, "\n"]);
+        fs::write(&path, String::from_iter(lines)).unwrap();
+    }
+    for pinned in read_to_string(path).unwrap().lines() {
+        let variants = pinned
+            .strip_suffix(" }")
+            .filter(|it| it.contains(": enum "));
+        let has_grown =
+            |line: &String| variants.is_some_and(|it| line.starts_with(&format!("{it}, ")));
+        assert!(
+            present.contains(pinned) || present.iter().any(has_grown),
+            "0.6.0 would misread this type now; add a variant with a later level instead: {pinned}"
+        );
+    }
+}
+
 #[test]
 fn a_shape_has_the_order_of_fields_and_nothing_that_serde_ignores() {
     let read = |source: &str| {
