@@ -35,9 +35,12 @@ The rescue stays. The backup that a move waits for has the *closed* rows, so a d
 
 No spare is made any more, but those of 0.5.0 may be the last copy of a row, and stored data must open whole. So the code that returns them stays, as `former_spares.rs`, and is tested on a saved fleet.
 
-## A wrong guess
+## Two wrong guesses
 
-We took the gate to be harmless to the rest of the move. But the backup that a move waits for has every answer of the roll call, which before was a window of milliseconds. A depot that was restored from it
+At first any second depot let rows move, since all hold the global scope. Seed 8 of `cases_safety_random.py` then lost four rows: the move erases the rows of other scopes on a regional depot too, and the head office was restored.
+A copy that the act itself destroys cannot count, so a move counts only full depots. Ageing will have to ask the same of its own acts.
+
+We also took the gate to be harmless to the rest of the move. But the backup that a move waits for has every answer of the roll call, which before was a window of milliseconds. A depot that was restored from it
 moved the rows a second time, and so brought back one that a tablet had deleted and collected (`second_move_revives_no_collected_row`). To look for the dead successor first would fail while that tablet is away.
 So an answer now names the depot and the incarnation that it is for. After a restore, or a change of the schema's owner, closed rows wait for every node once more.
 

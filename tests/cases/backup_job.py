@@ -8,8 +8,8 @@ import threading
 import time
 from pathlib import Path
 
-LOGGED = b"closed rows wait for a second depot or a backup"
-WARNED = "once a second depot or a backup has them"
+LOGGED = b"closed rows wait for a second full depot or a backup"
+WARNED = "once a second full depot or a backup has them"
 CLOSED = "SELECT object, value FROM siding.rules WHERE rule = 'closed_rows'"
 # As long as a COMMIT waits for its move.
 MOVE_SECONDS = 10

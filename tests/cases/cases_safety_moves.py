@@ -1,9 +1,10 @@
 """A filled table's first move to scopes waits until its rows are on two depots, or on one and in its latest backup."""
 
-from rig import answer, case, connect
+from cases_history import warnings_of
+from rig import answer, case
 from steps_holds import ALL, reaches
 from steps_photos import siding
-from steps_sync import DEFECTS, TWO_DEFECTS, back_up, comes_to, founder
+from steps_sync import DEFECTS, TWO_DEFECTS, back_up, comes_to, founder, regional_depot
 
 BOTH, OWN = [("1", "a"), ("2", "a")], [("1", "a")]
 WAITS = "SELECT rule FROM siding.rules WHERE rule IN ('closed_rows', 'awaits', 'awaits_backup')"
@@ -13,14 +14,6 @@ FOR_A_BACKUP = [("closed_rows",), ("awaits_backup",)]
 def pair(f, *statements):
     f.backup_job.stop()
     return f.pair(DEFECTS[0], *statements)
-
-
-def warnings_of(node, sql):
-    heard = []
-    with connect(node.port) as conn:
-        conn.add_notice_handler(lambda notice: heard.append(notice.message_primary))
-        conn.execute(sql)
-    return heard
 
 
 def waits_for_a_backup(f, depot, tablet, rows):
@@ -76,6 +69,16 @@ def second_depot_lets_rows_move(f):
     waits_for_a_backup(f, depot, tablet, BOTH)
     f.add("second", [depot])
     comes_to(f, "moves", tablet, ALL, OWN)
+
+
+@case("loss", "PROM-14")
+def regional_depot_lets_no_rows_move(f):
+    """The move would erase its copy of the other region's row too."""
+    depot, tablet = pair(f, TWO_DEFECTS)
+    regional_depot(f, "regional", depot, [], (1,))
+    depot.rows(DEFECTS[1])
+    waits_for_a_backup(f, depot, tablet, BOTH)
+    moves_with_a_backup(f, depot, tablet)
 
 
 @case("held", "PROM-14")

@@ -106,7 +106,7 @@ pub fn run(options: Options) -> Result<()> {
     println!("Imported {} tables with {rows} rows.", import.size().0);
     if import.has_closed_rows()? {
         println!(
-            "Some rows were given a scope rule after the copy. They are read-only, and on every node, until a second depot \
+            "Some rows were given a scope rule after the copy. They are read-only, and on every node, until a second full depot \
              or a backup has them. Run `siding backup` now; siding.rules shows what else they await."
         );
     }

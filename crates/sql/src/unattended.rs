@@ -129,7 +129,7 @@ impl Interpreter for Unattended {
 
     fn are_safe(&self, heads: &[Dependency], patience: Duration) -> Result<bool> {
         let engine = self.engine()?;
-        let safety = engine.network.safety(Effort::of(patience));
+        let safety = engine.network.safety(Effort::of(patience)).on_full_depots();
         let risk = safety.risk_to_heads(heads).map_err(Error::internal)?;
         Ok(risk.is_none())
     }

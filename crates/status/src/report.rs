@@ -335,7 +335,7 @@ fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterato
     let awaiting_backup = survey.and_then(|it| listed(it.awaiting_backup.iter().cloned()));
     let awaiting_backup = awaiting_backup.map(|tables| {
         format!(
-            "The closed rows of {tables} are read-only, and cannot move to their scopes until a second depot or a backup has them. \
+            "The closed rows of {tables} are read-only, and cannot move to their scopes until a second full depot or a backup has them. \
              Run `siding backup` on the depot that owns the schema."
         )
     });

@@ -31,7 +31,7 @@ pub(crate) struct Survey {
     pub collection: Collection,
     /// Those of the last day that have not been undone.
     pub mass_deletes: Vec<MassDelete>,
-    /// The tables whose closed rows wait for a second depot or a backup.
+    /// The tables whose closed rows wait for a second full depot or a backup.
     pub awaiting_backup: Vec<String>,
     /// `None` on a depot, which is not wiped, and where it would take long to find.
     pub safety: Option<Safety>,

@@ -17,7 +17,7 @@ pub trait Interpreter: Send + Sync {
     /// The nodes that may still write, as the newest snapshot has them.
     fn members(&self) -> Result<Vec<NodeId>>;
 
-    /// Whether these lanes, up to these positions, are on two depots, or on one and in its latest backup. Other depots are waited
+    /// Whether these lanes, up to these positions, are on two full depots, or on one and in its latest backup. Others are waited
     /// for only with that much `patience`.
     fn are_safe(&self, heads: &[Dependency], patience: Duration) -> Result<bool>;
 

@@ -67,6 +67,8 @@ pub struct Safety<'a> {
     effort: Effort<'a>,
     /// If this node is leaving the fleet: the only depots that count.
     remaining: Option<&'a [NodeId]>,
+    /// Whether regional depots count.
+    counts_regional: bool,
     /// Whether a depot that does not answer is taken at its last word.
     trusts_absent: bool,
 }
@@ -77,6 +79,7 @@ impl<'a> Safety<'a> {
             node,
             effort,
             remaining: None,
+            counts_regional: true,
             trusts_absent: false,
         }
     }
@@ -88,14 +91,23 @@ impl<'a> Safety<'a> {
         }
     }
 
+    /// For an act that takes the regional depots' copies too.
+    pub fn on_full_depots(self) -> Self {
+        Self {
+            counts_regional: false,
+            ..self
+        }
+    }
+
     /// For these lanes up to these positions, with their ordinary large values.
     pub fn risk_to_heads(&self, heads: &[Dependency]) -> Result<Option<Risk>> {
         let (claim, deadline) = (Claim::of_heads(heads.iter().copied()), self.deadline());
         loop {
             let risk = self.risk_to(&claim)?;
             // A question overtakes the rows that it is about, if those have only just come.
-            let is_heard =
-                |it: &Arc<Connection>| !it.line.is_silent() && self.node.is_depot(it.peer);
+            let is_heard = |it: &Arc<Connection>| {
+                !it.line.is_silent() && self.counts(it.peer, ScopeId::GLOBAL)
+            };
             let may_be_crossing = self.node.connections().iter().any(is_heard);
             if risk.is_none() || !may_be_crossing || self.is_over(deadline) {
                 return Ok(risk);
@@ -186,7 +198,9 @@ impl<'a> Safety<'a> {
     fn counts(&self, depot: NodeId, scope: ScopeId) -> bool {
         let is_remaining =
             |remaining: &[NodeId]| depot != self.node.id && remaining.contains(&depot);
-        self.remaining.is_none_or(is_remaining) && is_depot_of(self.node, depot, scope)
+        self.remaining.is_none_or(is_remaining)
+            && (self.counts_regional || self.node.holds_everything(depot))
+            && is_depot_of(self.node, depot, scope)
     }
 
     fn other_depots_of(&self, scope: ScopeId) -> Result<BTreeSet<NodeId>> {

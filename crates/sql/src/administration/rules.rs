@@ -233,7 +233,8 @@ pub(super) fn rows(runner: &Runner) -> Result<Vec<Vec<Value>>> {
         rows.push(row("closed_rows", closed.rows.to_string()));
         rows.extend(closed.awaited.into_iter().map(|name| row("awaits", name)));
         if closed.awaits_backup {
-            let remedy = "a second depot, or `siding backup` on the depot that owns the schema";
+            let remedy =
+                "a second full depot, or `siding backup` on the depot that owns the schema";
             rows.push(row("awaits_backup", remedy.to_owned()));
         }
     }

@@ -31,7 +31,7 @@ pub struct ClosedTable {
     pub rows: u64,
     /// The names of the members that have yet to answer.
     pub awaited: Vec<String>,
-    /// Whether all have, and the rows wait for a second depot or a backup. Only a full depot says so.
+    /// Whether all have, and the rows wait for a second full depot or a backup. Only a full depot says so.
     pub awaits_backup: bool,
 }
 

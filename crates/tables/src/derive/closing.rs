@@ -302,6 +302,6 @@ pub(crate) fn refusal(table: &Table, what: &str) -> Error {
         table.name
     );
     error.with_hint(
-        "It moves once every node has heard of the table's rule, and a second depot or a backup has it. siding.rules shows what is awaited.",
+        "It moves once every node has heard of the table's rule, and a second full depot or a backup has it. siding.rules shows what is awaited.",
     )
 }

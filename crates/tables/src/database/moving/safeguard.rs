@@ -1,6 +1,6 @@
-//! Keeps closed rows where they are until their writes are safe: on two depots, or on one and in its latest backup.
+//! Keeps closed rows where they are until their writes are safe: on two full depots, or on one and in its latest backup.
 //!
-//! A move erases a row on every node outside its new scope. If the moving depot is then lost or restored, `rescue.rs`
+//! A move erases a row on every node outside its new scope, regional depots included. If the moving depot is then lost or restored, `rescue.rs`
 //! needs the closed row on the other depot, or in the backup.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_members::Roster;
-use siding_store::{Dependency, ScopeId, Seq, Snapshot, WriterId};
+use siding_store::{Dependency, ScopeId, ScopeSet, Seq, Snapshot, WriterId};
 use siding_values::Result;
 
 use crate::database::Database;
@@ -113,7 +113,7 @@ impl Safeguard {
                     tracing::info!(
                         table = table.name,
                         hint = "run `siding backup` on this depot, unless a second one is about to have them",
-                        "closed rows wait for a second depot or a backup"
+                        "closed rows wait for a second full depot or a backup"
                     );
                 }
                 let read_at = Instant::now();
@@ -133,13 +133,13 @@ impl Safeguard {
     }
 }
 
-/// Whether the fleet has a depot besides this node, which will have the rows unasked.
+/// Whether the fleet has a full depot besides this node, which will have the rows unasked.
 pub(super) fn has_second_depot(database: &Database) -> Result<bool> {
     let stored = database.store().snapshot();
     let roster = Roster::new(&stored);
     for node in database.other_members()? {
         let member = roster.member(node).map_err(from_members)?;
-        if member.is_some_and(|it| it.role().is_depot()) {
+        if member.is_some_and(|it| it.holdings == ScopeSet::Everything) {
             return Ok(true);
         }
     }

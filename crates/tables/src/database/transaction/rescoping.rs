@@ -41,7 +41,7 @@ use crate::schema::violations::Violation;
 const MOVE_PATIENCE: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-const AWAITS_BACKUP: &str = "the rows are read-only, and move to their scopes once a second depot or a backup has them; \
+const AWAITS_BACKUP: &str = "the rows are read-only, and move to their scopes once a second full depot or a backup has them; \
     run `siding backup` on this depot";
 
 /// An error names no more members than this.
