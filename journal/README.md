@@ -28,18 +28,24 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [The storage engine](storage-engine.md)
 - [How rows lie on disk: packs](row-layout.md)
 - [Publishing without a stall](publishing.md)
+- [One pipeline in the store's write path](write-pipeline.md)
 - [A cache of key ranges above RocksDB](page-cache.md)
 - [A row that changes scope](moves.md)
 - [Whole transactions across moves](borders.md)
 - [What many moves cost](cost-of-many-moves.md)
 - [How rows leave the global scope](closing.md)
+- [Late writes to a row that has a new id](claims.md)
+- [The values that a row leaves behind](left-values.md)
 - [Scope rules for schemas that were not made for them](null-scopes.md)
 - [Large values on one node](large-values.md)
 - [Collecting tombstones](collection.md)
+- [A delete ends only what it saw](what-a-delete-saw.md)
+- [What a backup and a salvage carry over](own-records.md)
 - [A damaged file](damage.md)
 - [Which heads a salvage keeps, and what a collected row leaves](salvaged-heads.md)
 - [What a salvage lists, and when an entry goes](listed-losses.md)
 - [Syncing with a full disk](full-disk.md)
+- [Which of RocksDB's errors promise that nothing was committed](rocksdb-errors.md)
 
 ## Sync
 
@@ -58,6 +64,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A mesh that does not drown](mesh.md)
 - [A silent peer delays nobody](silent-peers.md)
 - [Any depot serves any tablet](roaming.md)
+- [Moving a tablet to another region](reassigning.md)
 - [A backlog that shows in steps](steps.md)
 - [The waits of one tablet's return](return.md)
 - [Passing a crew's work on as it came, and live commits](relays.md)
@@ -68,6 +75,9 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Monday for the whole fleet](monday.md), and [what grows with a fleet](growth.md)
 - [Regional depots without a head office](regional-depots.md), and [placing their copies](placement.md)
 - [Moving large values](moving-large-values.md)
+- [Custody follows the file](custody-follows-the-file.md)
+- [Letting go of a copy](letting-go-of-a-copy.md)
+- [Releases that sync with each other](releases-that-sync.md)
 - [Strict mode](strict-mode.md)
 - [Hardening: resumed transfers, fuzzing, slots and grants](hardening.md)
 
@@ -79,6 +89,9 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [No excuses for a late write, and a history of what is removed](history.md)
 - [Bringing held work to a full depot](ending-waits.md)
 - [A history of all that a depot applies, undo, and the feed](history-of-merges.md)
+- [An undo is exact, and an undelete only inserts](exact-undo.md)
+- [Keeping what a drop removes](removed-rows.md)
+- [What a change of type drops](rounding-casts.md)
 - [One change of the schema at a time](schema-ownership.md)
 - [The check after a fork](schema-forks.md)
 - [Who may change the schema](schema-rights.md)
@@ -98,6 +111,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Collations](collations.md)
 - [Text search and inverted indexes](text-search.md)
 - [Exclusion constraints, partitions and real schemas](real-schemas.md)
+- [Imported partitions follow their table](imported-partitions.md)
 - [Sessions, DDL and procedural code](sessions.md)
 - [COMMIT in a procedure, and what stored SQL means](procedures-and-stored-sql.md)
 - [The system catalogs](system-catalogs.md)
@@ -108,6 +122,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Moving in, watching and backing up](operating.md)
 - [Upgrading in place](upgrades.md)
 - [Converting the data of 0.1.0](converting-format-2.md)
+- [What earlier releases left wrong](earlier-releases.md)
 - [The simulation](simulation.md)
 - [Fault runs](fault-runs.md)
 - [The promise checks](promise-checks.md), and [those of 0.3.0](promise-checks-0.3.md)
