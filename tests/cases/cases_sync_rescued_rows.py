@@ -38,7 +38,7 @@ def answers_or_times_out(f, sql, wanted):
     with connect(depot.port) as client:
         def is_over():
             f.require((got := ask(client, sql)) in (wanted, "ERROR 57014"), f"shown: nobody has deleted a row, and the depot says {got}")
-            return ask(client, IS_OVER) == [("t",)]
+            return depot.one(IS_OVER)
         client.execute("SELECT siding.release('tablet'); SET statement_timeout = 50")
         f.require(until(is_over, 60, 0.01), "set-up: the late update has not come")
 
