@@ -12,6 +12,7 @@
 mod check;
 mod clients;
 mod export;
+mod glance;
 pub mod hardware;
 mod machines;
 mod photos;

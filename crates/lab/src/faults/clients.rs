@@ -17,6 +17,7 @@ use postgres::{Client, NoTls};
 use rand::prelude::*;
 
 use super::check::disagreement;
+use super::glance::{self, Glance};
 use super::machines::{DEPOTS, FOUNDER, ORIGINAL};
 use super::photos::{Photo, PhotoChange};
 use super::reader;
@@ -307,22 +308,34 @@ impl Clients {
         );
     }
 
+    /// Ends with the first round of closing reads that agrees, or that began after `limit`.
     fn converge(&self, limit: Duration) {
         let started = Instant::now();
         loop {
+            let start = self.recorder.now();
+            let glances = self.on_every_node(|node| Glance::take(&mut self.connect(node)?).ok());
+            let mut how = glance::difference(&self.members, &glances);
             let after = started.elapsed();
-            let reads = Vec::from_iter(
-                self.on_every_node(|node| self.read(node, &mut None, true))
-                    .into_iter()
-                    .flatten(),
-            );
-            if disagreement(&self.members, &Vec::from_iter(&reads)).is_none() || after > limit {
-                reads.into_iter().for_each(|read| self.record_read(read));
-                return self.recorder.add(&Event::End {
-                    after: micros(after),
-                    limit: micros(limit),
-                });
+            if how.is_none() || after > limit {
+                let reads = Vec::from_iter(
+                    self.on_every_node(|node| self.read(node, &mut None, true))
+                        .into_iter()
+                        .flatten(),
+                );
+                how = disagreement(&self.members, &Vec::from_iter(&reads));
+                if how.is_none() || after > limit {
+                    reads.into_iter().for_each(|read| self.record_read(read));
+                    return self.recorder.add(&Event::End {
+                        after: micros(after),
+                        limit: micros(limit),
+                    });
+                }
             }
+            self.recorder.add(&Event::Differed {
+                start,
+                end: self.recorder.now(),
+                how: how.unwrap_or_default(),
+            });
             self.release_lost_half();
             thread::sleep(5 * RETRY_PAUSE);
         }

@@ -1,6 +1,7 @@
 //! Reads all of a node's data in one snapshot, with several statements.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::time::{Duration, Instant};
 
 use postgres::Client;
 
@@ -12,6 +13,9 @@ use super::sql::{number, numbers, texts};
 
 pub const ADDED_COLUMNS: &str = "SELECT substr(attname, 7)::int FROM pg_attribute
     WHERE attrelid = 'sites'::regclass AND attname LIKE 'added%' AND NOT attisdropped";
+
+/// A statement of a closing read that takes longer is named in the record.
+const SLOW: Duration = Duration::from_millis(500);
 
 const TOMBSTONES: &str = "SELECT coalesce(sum(tombstones), 0) FROM (SELECT DISTINCT scope, tombstones FROM siding.collection) AS scopes";
 
@@ -192,20 +196,28 @@ fn things(client: &mut Client, is_closing: bool) -> Result<Vec<Thing>, Failure> 
 }
 
 fn closing(client: &mut Client) -> Result<Closing, Failure> {
-    let mut digests = Vec::new();
+    let (mut digests, mut slow) = (Vec::new(), Vec::new());
+    let mut timed = |sql: &str| {
+        let started = Instant::now();
+        let rows = texts(client, sql);
+        if started.elapsed() > SLOW {
+            slow.push(format!("{:.1?} for {sql}", started.elapsed()));
+        }
+        rows
+    };
     for sql in CLOSING_QUERIES {
         digests.push((
             sql.to_owned(),
-            BuildHasherDefault::<DefaultHasher>::new().hash_one(texts(client, sql)?),
+            BuildHasherDefault::<DefaultHasher>::new().hash_one(timed(sql)?),
         ));
     }
     let mut lines =
-        |sql| texts(client, sql).map(|rows| Vec::from_iter(rows.iter().map(|row| row.join(" "))));
+        |sql| timed(sql).map(|rows| Vec::from_iter(rows.iter().map(|row| row.join(" "))));
     let disagreements = lines("SELECT * FROM siding.check()")?;
     let shared_names = lines("SELECT DISTINCT name FROM siding.nodes WHERE shares_name")?;
     let shut_out =
         lines("SELECT shut_out FROM siding.nodes WHERE is_local AND shut_out IS NOT NULL")?;
-    let state = lines(STATE)?;
+    let state = [lines(STATE)?, slow].concat();
     let lost_notes = small_numbers(client, LOST_NOTES)?
         .iter()
         .map(|row| (row[0], row[1]))

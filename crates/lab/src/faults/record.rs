@@ -165,6 +165,12 @@ pub enum Event {
     },
     /// Something that should have happened did not.
     Stuck(String),
+    /// After the last write, a round of glances or of closing reads found the nodes unlike.
+    Differed {
+        start: Micros,
+        end: Micros,
+        how: String,
+    },
     /// The nodes were last read this long after the last write.
     End {
         after: Micros,
@@ -352,7 +358,7 @@ pub struct Closing {
     pub lost_notes: Vec<(Id, Id)>,
     /// The values of `cells` that `siding.lost_updates` lists.
     pub lost_values: Vec<Update>,
-    /// Its peers, its tombstones and any odd conflicts, for whoever looks into a violation.
+    /// Its peers, its tombstones, any odd conflicts and its slow statements, for whoever looks into a violation.
     pub state: Vec<String>,
 }
 
