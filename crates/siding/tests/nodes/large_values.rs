@@ -317,6 +317,8 @@ fn backups_hold_large_values_and_copy_each_once() {
         node.run(
             "DELETE FROM photos WHERE id = 1; UPDATE photos SET jpeg = noise(100) WHERE id = 2",
         );
+        // A backup also has the attachments that are still in custody without a row.
+        wait_until(|| blob_files(&node).len() == 19);
         assert_says(&back_up("tuesday"), "0.1 MB of them were new");
         assert!(bytes_in(&vault) < first_size + 150_000);
         assert_eq!(
@@ -335,6 +337,7 @@ fn backups_hold_large_values_and_copy_each_once() {
         succeeds(restore().arg(vault.join("tuesday")).arg("--skip-missing"));
         assert_eq!(files_in(&fleet.folder().join("b/blobs")).len(), 18);
         node.run("DELETE FROM photos WHERE id = 20");
+        wait_until(|| blob_files(&node).len() == 18);
         assert_says(&back_up("monday"), "0.1 MB of them were new");
         assert_says(&back_up("tuesday"), "0.0 MB of them were new");
         assert_eq!(files_in(&vault.join("tuesday.blobs")).len(), 18);
@@ -724,6 +727,8 @@ fn a_value_that_has_moved_between_scopes_is_freed_everywhere_once_its_row_is_del
         first.run("INSERT INTO photos (id, jpeg) VALUES (1, noise(100))");
         let digests = first.rows(DIGESTS);
         first.eventually("SELECT siding.reached_depot()", &["t"]);
+        // Its author keeps an attachment until that is safe.
+        succeeds(siding("backup", depot.data()).arg(fleet.folder().join("backup")));
         depot.run("UPDATE photos SET region = 2");
         second.wait_for_sync().unwrap();
         assert_eq!(second.rows(DIGESTS), digests);

@@ -120,7 +120,8 @@ fn a_tablet_joins_by_websocket_and_ignores_the_proxy_of_its_environment() {
     exchange(&depot, &tablet, "tcp");
     depot.expect(TRANSPORT, &["tcp"]);
 
-    depot.run("SELECT siding.revoke('tablet')");
+    // It holds every scope, and so is a depot.
+    depot.run("SELECT siding.revoke('tablet', force => true)");
     wait_for_error(&tablet, "revoked");
 }
 
