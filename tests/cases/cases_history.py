@@ -169,6 +169,7 @@ def history_keeps_large_values_through_collection_and_a_restore(f):
     take(tablet, [1, 2])
     tablet.rows("UPDATE photos SET note = repeat('long', 50000) WHERE id = 1")
     f.require(until(lambda: len(files(depot)) == 3 and tablet.one("SELECT siding.reached_depot()"), 60), "set-up: the values have not arrived")
+    f.require(back_up(f, depot).returncode == 0, "set-up: the backup that lets the author free its files failed")
     depot.rows("DELETE FROM photos WHERE id = 1")
     tablet.rows("DELETE FROM photos WHERE id = 2")
     f.expect(until(lambda: len(files(tablet)) == 1, 60), f"frees: what the depot deleted, on the tablet: {files(tablet)}")

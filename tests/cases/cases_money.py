@@ -84,7 +84,7 @@ def export_mends_the_copy_of_an_earlier_release(f):
     depot.run(["CREATE TABLE parts (price money)", "INSERT INTO parts VALUES (19.99)"])
     with postgres_with_money_of(f, "es_AR") as (url, theirs):
         f.require(export_once(f, depot, url).returncode == 0, "set-up: the first copy failed")
-        theirs.execute("UPDATE parts SET price = 1999; DROP TABLE siding_export.format")
+        theirs.execute("UPDATE parts SET price = 1999; DROP TABLE siding_export.format; ALTER TABLE siding_export.tables DROP numbers")
         f.require((done := export_once(f, depot, url)).returncode == 0, f"exports: {done.stderr}")
         got = theirs.execute("SELECT price::numeric::text FROM parts").fetchall()
     f.expect(got == [("19.99",)], f"mended: PostgreSQL has {got}")
