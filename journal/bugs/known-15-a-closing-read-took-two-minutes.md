@@ -27,3 +27,5 @@ One untested guess is `siding.conflicts`. A closing read asks for it four times,
 [KNOWN-4](known-4-a-fleet-took-102-seconds.md) may be the same thing.
 
 **What was done.** Nothing was changed, and there is no test. The next step is to record the slowest statement of every round.
+
+**Seen again** with seed 30 before 0.6.0. A round of closing reads now waits for a cheap look to agree, and slow statements are recorded. [The trace](../fault-runs-0.6.md) points to starvation, and does not prove it.
