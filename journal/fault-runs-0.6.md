@@ -56,3 +56,17 @@ Those in one row ran side by side.
 | 30 | 0.5.0 and 0.6.0 | 10.9 and 13.7 s | 11.7 and 10.0 s |
 | 30 | 0.5.0 and 0.6.0 | 33.1 and 14.4 s | 11.4 and 6.1 s |
 | 30 | Beside 48 busy loops, without glances and with them | 22.8 and 5.8 s | 22.2 and 17.3 s |
+| 6101 | Without glances | 10.5 s | |
+| 30, 6102, 6104, 6105, 6106, 6108 | With glances, at a load of 65 to 110, one or two at a time | 7.0, 0.7, 1.3, 5.2, 8.0 and 0.7 s | |
+| 6110 | The same. **It broke `PhotosKept`** | 1.3 s | |
+
+No other had a violation. One more run of 0.5.0, with a limit of 0, served only to keep a folder. It used the new lab, whose restores that release cannot open.
+
+## FAULT-1: seed 6110 left two lost photographs unlisted
+
+This is open. The clone committed two attachments 0.4 and 0.7 s before its folder was emptied. Their rows arrived and their bytes did not, which is allowed. But no node listed them as `incomplete`.
+
+The clone ran under a key of `tablet-0`, which had since joined again with another. The name was shown as shared, and neither key was revoked. The manual promises the entry only once the tablet is revoked.
+The run does that for such a key (`revoke_abandoned_key`), but only when it awaits collection, which multiples of 5 do not. So the test probably lacks a step, and CI's seed 30 lacks it too.
+
+That is not confirmed. On a copy of the first depot, with no peer in reach, revoking either key listed nothing more within 8 s. The next step is to do the same with the whole fleet running.
