@@ -325,9 +325,12 @@ impl<'a> Recorder<'a> {
         }
         self.columns = Some(columns);
 
+        // A sign that came with the delete, and has its version, stands for no earlier value.
+        let delete = row.new.cell(ColumnId::DELETED).map(|it| it.version);
         let was_never_here = |erasure: &Cell| {
             let time = |cell: &Cell| cell.version.time;
             erasure.erased
+                && Some(erasure.version) != delete
                 && erasure.column < ColumnId::SUCCESSOR
                 && row.stored.cell(erasure.column).map(time) != Some(time(erasure))
         };

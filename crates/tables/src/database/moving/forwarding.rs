@@ -128,7 +128,9 @@ fn forward(
     let mut row = stored.document(key).map_err(from_store)?;
     let scope = row.scope().expect("a visible row has a scope");
     let (mut cells, mut blobs) = (Vec::new(), Vec::new());
+    let mut has_late_delete = false;
     for (old_key, grave) in stored.graves_under_other_ids(key).map_err(from_store)? {
+        has_late_delete |= grave.deleters().next().is_some();
         for cell in grave.proven_cells() {
             if is_clients_write(cell) && hashes.contains(&claims::hash(cell)) {
                 blobs.extend(cell.blob(old_key));
@@ -139,11 +141,11 @@ fn forward(
             }
         }
     }
-    // An erasure would empty a column of a row that lives on.
     if cells.iter().all(|it| it.column != ColumnId::DELETED) {
-        cells.retain(|it| !it.erased);
+        leave_out_what_deletes_write(&mut cells, has_late_delete);
     }
-    let Some(last) = cells.iter().max_by_key(|it| it.version).cloned() else {
+    let last = cells.iter().max_by_key(|it| (!it.is_mark(), it.version));
+    let Some(last) = last.cloned() else {
         return Ok(());
     };
     if !may_write(stored, author, (key, &row), &cells) {
@@ -180,6 +182,17 @@ fn forward(
         }
     }
     draft.adopt(key, change).map_err(from_store)
+}
+
+/// For a row that lives on, since no delete is forwarded. An erasure would empty a column, and a mark would end a tally.
+fn leave_out_what_deletes_write(cells: &mut Vec<Cell>, has_late_delete: bool) {
+    cells.retain(|it| !it.erased);
+    // The author's delete may have lost to another's, and have left only its marks.
+    if has_late_delete {
+        let values = cells.iter().filter(|it| !it.is_mark());
+        let updates = BTreeSet::from_iter(values.map(|it| it.version.transaction()));
+        cells.retain(|it| updates.contains(&it.version.transaction()));
+    }
 }
 
 fn is_clients_write(cell: &Cell) -> bool {

@@ -1,0 +1,249 @@
+"""An old copy's writes of a moved row merge just as those of a row that has not moved."""
+import os
+import random
+import time
+
+from fleet import free_port
+from rig import answer, case, expected_failure, listed, until
+from steps_expiry import PROMPT
+from steps_sync import back_up, comes_to, restore
+
+TWINS = ["moved", "still"]
+TABLE = ["CREATE TABLE {0} (id int PRIMARY KEY, region int, n int NOT NULL, m int NOT NULL, note text, x int, y int, code int)",
+         "SELECT siding.set_merge('{0}', 'n', 'sum'), siding.set_merge('{0}', 'm', 'sum_or_set')",
+         "SELECT siding.set_merge('{0}', 'x', 'together'), siding.set_merge('{0}', 'y', 'together')",
+         "INSERT INTO {0} SELECT i, 1 + i % 3, 0, 0, 'first', 0, 0, 0 FROM generate_series(1, 12) i"]
+MIGRATIONS = ["ALTER TABLE {0} ALTER n TYPE bigint", "ALTER TABLE {0} ALTER code TYPE text USING 'c' || code", "ALTER TABLE {0} DROP code",
+              "ALTER TABLE {0} ADD extra int DEFAULT 4"]
+VIEWS = {
+    "rows": "SELECT left(t::text, 150), md5(t::text) FROM {0} t",
+    "lost-updates": """SELECT left(row_data::text, 150) FROM siding.lost_updates
+                       WHERE table_name::text LIKE '%{0}' AND row_id IN (SELECT _row_id FROM {0})""",
+    # The writes of a deleted row may be listed in several entries of either view, so each value is looked for by itself.
+    "values": """SELECT DISTINCT split_part(key, ' ', 1), left(value, 20)
+                 FROM (SELECT table_name, row_data FROM siding.conflicts UNION ALL SELECT table_name, row_data FROM siding.lost_updates) it, jsonb_each_text(row_data)
+                 WHERE table_name::text LIKE '%{0}' AND key NOT IN ('id', '_added', '_deleted') AND value <> '0'""",
+}
+
+
+def on_both(node, sql):
+    node.rows("; ".join(sql.format(table) for table in TWINS))
+
+
+def wait_for_move(f, depot):
+    f.require(until(lambda: f.sync() and not depot.rows("SELECT FROM siding.rules WHERE rule = 'closed_rows'"), 60), "set-up: the rows have not moved")
+
+
+def expect_alike(f, depot):
+    def differences():
+        pairs = [[answer(depot, view.format(table)) for table in TWINS] for view in VIEWS.values()]
+        return [([it for it in moved if moved.count(it) > still.count(it)], [it for it in still if still.count(it) > moved.count(it)]) for moved, still in pairs]
+    until(lambda: f.sync() and not any(map(any, differences())), 15, 1)
+    for what, (moved, still) in zip(VIEWS, differences(), strict=True):
+        f.require(not moved and not still, f"same-{what}: on {depot.name}, only the moved table has {moved}, and only the other has {still}")
+
+
+@case("wrong", "SHUNT-2")
+def random_late_writes_merge_as_if_the_row_had_stayed(f):
+    draw, numbers = random.Random(f.opts.seed), iter(range(100, 10000))
+    twists = {it for it in ["collects", "migrates", "deletes", "restarts", "splits", "rescopes", "old depot", "again", "mates"] if draw.random() < 0.4}
+    f.note(sorted(twists))
+    flags = PROMPT * ("collects" in twists)
+    depot = f.add("depot", flags=flags)
+    for sql in TABLE:
+        on_both(depot, sql)
+    second = f.add("second", [depot], flags=flags)
+    north = f.add("north", [depot, second], (1,), flags=flags, start=False)
+    north.sync_port = free_port()
+    north.enrol()
+    south = f.add("south", [second, depot, north], (1, 2), flags=flags)
+    copies = [north, south]
+    if "old depot" in twists:
+        copies.append(f.add("third", [depot, second], flags=flags))
+    f.settle()
+
+    def work(node, count, is_after_move=False):
+        for _ in range(count):
+            k, row = next(numbers), draw.randrange(1, 13)
+            changes = [f"n = n + {k}", f"m = m + {k}", f"m = m + {k}", f"m = {k}", f"note = '{k}'", "note = NULL", f"x = {k}", f"y = {k}",
+                       f"note = (SELECT string_agg(md5((i * {k})::text), '') FROM generate_series(1, 3000) i)"]
+            changes += [f"code = '{k}'"] if node in copies else ["region = 1 + region % 3"] * 3 * is_after_move
+            is_delete = is_after_move and "deletes" in twists and draw.random() < 0.06
+            sql = "DELETE FROM {0}" if is_delete else f"UPDATE {{0}} SET {draw.choice(changes)}"
+            on_both(node, f"{sql} WHERE id = {row}")
+
+    def give_rule():
+        depot.run(["SELECT siding.set_scope_column('moved', 'region', freeze => true)"])
+        wait_for_move(f, depot)
+
+    def collect():
+        f.sync()
+        until(lambda: not flags or not depot.rows("SELECT FROM siding.collection"), 15)
+
+    for node in copies:
+        work(node, 10)
+    f.sync()
+    for node in copies:
+        back_up(f, node)
+    for node in [depot, *copies]:
+        work(node, 6)
+        f.sync()
+    give_rule()
+    work(depot, 10, True)
+    if "rescopes" in twists:
+        depot.run(["SELECT siding.unset_scope('moved')"])
+        f.sync()
+        work(depot, 5, True)
+        give_rule()
+    if "migrates" in twists:
+        f.sync()
+        on_both(depot, sql := draw.choice(MIGRATIONS))
+        f.note(sql)
+    collect()
+    for node in copies:
+        node.cut()
+    for node in copies:
+        restore(f, node)
+        work(node, 15, True)
+        if "restarts" in twists:
+            node.kill()
+            node.start()
+            work(node, 10, True)
+        if "again" in twists:
+            os.remove(f"{node.dir}.backup")
+            back_up(f, node)
+    if "mates" in twists:
+        south.links["north"].heal()
+        for node in [north, south] * 2:
+            time.sleep(1)
+            work(node, 6, True)
+        south.cut()
+        work(south, 6, True)
+    if "splits" in twists:
+        second.cut()
+    for node in depot, second:
+        work(node, 6, True)
+    for node in draw.sample(copies, len(copies)):
+        node.heal()
+        time.sleep(draw.choice([0, 1]))
+    second.heal()
+    expect_alike(f, depot)
+    if "again" in twists:
+        work(depot, 20, True)
+        collect()
+        for node in copies:
+            node.cut()
+        for node in copies:
+            restore(f, node)
+            work(node, 5, True)
+        for node in copies:
+            node.heal()
+        expect_alike(f, depot)
+    expect_alike(f, second)
+    f.sound()
+
+
+def mates(f, *others, flags=()):
+    """South can call north."""
+    depot = f.add("depot", flags=flags)
+    for sql in TABLE:
+        on_both(depot, sql)
+    north = f.add("north", [depot], (1,), flags, start=False)
+    north.sync_port = free_port()
+    north.enrol()
+    nodes = [depot, north, f.add("south", [depot, north], (1,), flags), *(f.add(name, [depot], (1,), flags) for name in others)]
+    f.settle()
+    return nodes
+
+
+def move_and_restore(f, depot, *tablets, meanwhile=()):
+    depot.run(["SELECT siding.set_scope_column('moved', 'region', freeze => true)"])
+    wait_for_move(f, depot)
+    for sql in meanwhile:
+        on_both(depot, sql)
+    if depot.flags:
+        until(lambda: f.sync() and not depot.rows("SELECT FROM siding.collection"), 15)
+    for tablet in tablets:
+        tablet.cut()
+    for tablet in tablets:
+        restore(f, tablet)
+
+
+def delete_twice(f, flags=()):
+    """North has seen the additions and south has not. South's delete is the later, and south is lost once north has it."""
+    depot, north, south = mates(f, flags=flags)
+    back_up(f, south)
+    for node, amount in (depot, 100), (north, 20), (south, 3):
+        node.rows(f"UPDATE moved SET n = n + {amount} WHERE id IN (2, 3)")
+        f.sync()
+    back_up(f, north)
+    move_and_restore(f, depot, north, south)
+    for tablet in north, south:
+        tablet.rows("DELETE FROM moved WHERE id IN (2, 3)")
+    south.rows("UPDATE still SET x = 4")
+    south.links["north"].heal()
+    comes_to(f, "set-up", north, "SELECT max(x) FROM still", [("4",)])
+    south.stop()
+    north.heal()
+    f.sync(north)
+    short = "SELECT id, n FROM moved WHERE id IN (2, 3) AND n <> 123"
+    f.expect(not until(lambda: depot.rows(short), 6), f"counts: the rows live on as {depot.rows(short)}")
+    south.start().heal()
+    comes_to(f, "applied", depot, "SELECT id FROM moved WHERE id IN (2, 3)", [])
+
+
+@case("loss", "SHUNT-1")
+def late_delete_that_lost_to_another_leaves_a_sum_whole(f):
+    delete_twice(f)
+
+
+@case("loss", "SHUNT-1")
+def late_delete_of_a_collected_row_that_lost_to_another_leaves_a_sum_whole(f):
+    delete_twice(f, PROMPT)
+
+
+@case("wrong", "SHUNT-2")
+def late_value_that_a_mate_has_corrected_is_no_lost_update(f):
+    """The depot has forwarded north's value, and ended its entry, before it hears that south had replaced it."""
+    depot, north, south, west = mates(f, "west")
+    for tablet in north, south, west:
+        back_up(f, tablet)
+    move_and_restore(f, depot, north, south, west)
+    on_both(north, "UPDATE {0} SET note = 'north' WHERE id = 3")
+    on_both(west, "UPDATE {0} SET note = 'west' WHERE id = 3")
+    south.links["north"].heal()
+    comes_to(f, "set-up", south, "SELECT note FROM moved WHERE id = 3", [("north",)])
+    south.cut()
+    on_both(south, "UPDATE {0} SET note = 'south' WHERE id = 3")
+    for tablet in west, north:
+        tablet.heal()
+        f.require(until(lambda node=tablet: f.sync(node) and not listed(depot), 30), f"set-up: {listed(depot)}")
+    south.heal()
+    expect_alike(f, depot)
+
+
+@case("wrong", "SHUNT-3")
+def forwarded_delete_can_be_undone(f):
+    depot, tablet = f.pair(*(sql.format(table) for sql in TABLE for table in TWINS))
+    back_up(f, tablet)
+    move_and_restore(f, depot, tablet)
+    f.require(tablet.rows("DELETE FROM moved WHERE id IN (2, 3)") == 2, "set-up: the old copy lacks a row")
+    tablet.heal()
+    comes_to(f, "applied", depot, "SELECT count(*) FROM moved", [("10",)])
+    undone = answer(depot, "SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE written_by = 'tablet'")
+    f.require(undone == [("2",)], f"undoes: {undone}")
+    back_up(f, depot)
+    comes_to(f, "no-false-conflict", depot, "SELECT row_data FROM siding.conflicts", [], 20)
+    expect_alike(f, depot)
+
+
+@expected_failure
+@case("wrong", "SHUNT-4")
+def late_delete_of_a_deleted_row_is_no_conflict(f):
+    depot, tablet = f.pair(*(sql.format(table) for sql in TABLE for table in TWINS))
+    back_up(f, tablet)
+    move_and_restore(f, depot, tablet, meanwhile=["DELETE FROM {0} WHERE id = 3"])
+    on_both(tablet, "DELETE FROM {0} WHERE id = 3")
+    tablet.heal()
+    f.sync()
+    comes_to(f, "no-false-conflict", depot, "SELECT table_name, row_data FROM siding.conflicts", [], 10)
