@@ -1,8 +1,8 @@
-# SHUNT-2: a late value that a mate had corrected was listed as lost
+# SHUNT-2: a late value that a mate has corrected is listed as lost
 
-- **Found by:** a model-run check that makes the same writes to two tables, of which only one gets a scope rule. Seeds 7 and 18 of the first 24 differed.
-- **How it showed:** A restored tablet overwrote or deleted what another had written late. If a depot had forwarded that first, it stayed in `siding.lost_updates` or `siding.conflicts`.
-- **Cause:** Ending the old row's entry, the depot wrote its own mark of that edit. It was later than the corrector's, and took its place, so the claim's hash found nothing.
-- **Fix:** A mark's hash leaves out its version. This needs the fix of SHUNT-1, since more marks are now found.
-- **Wrong guess:** The comparison first asked for the same entries. A deleted row's late writes may be in several, so it now asks for the same values.
-- **Test:** `--case SHUNT-2`.
+- **Found by:** a model-run check that makes the same writes to two tables, of which only one gets a scope rule. Seeds 7 and 18 of the first 24 differed. It is open.
+- **How it shows:** A restored tablet overwrites or deletes what another has written late. If a depot has forwarded that first, it stays in `siding.lost_updates` or `siding.conflicts`. Nothing is lost.
+- **Cause:** Ending the old row's entry, the depot writes its own mark of that edit. It is later than the corrector's, and takes its place, so the claim's hash finds nothing.
+- **A fix that failed:** Leaving the version out of a mark's hash passed the case. But seed 3 of the comparison then lost a restored depot's late value, with no entry, in 4 of 9 runs, against 0 of 9 without it.
+  So some node probably claims a mark of an edit that lives, perhaps the one that it has written itself to list that edit among the depots. That was not traced, and the fix was taken out.
+- **Test:** `--case SHUNT-2`, an expected failure. The comparison is `random_late_writes_merge_as_if_the_row_had_stayed`.

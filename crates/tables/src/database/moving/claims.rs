@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use siding_store::{
-    Cell, ColumnId, Document, FleetId, Location, NodeId, Result, Role, RowId, RowKey, ScopeId,
-    Signature, Snapshot, Store, Version, WriterId,
+    Cell, ColumnId, Document, FleetId, Location, NodeId, Result, RowId, RowKey, ScopeId, Signature,
+    Snapshot, Store, Version, WriterId,
 };
 
 use super::rescue::decode;
@@ -55,13 +55,8 @@ fn signed_message(fleet: FleetId, rows: &CellHashes) -> Vec<u8> {
 }
 
 /// Tells a write from all others of its row. It is the same in a copy.
-///
-/// A row keeps only the latest mark of an edit, which may be a depot's. So all marks of one edit have one hash.
 pub(super) fn hash(cell: &Cell) -> u128 {
-    let mut name = cell.column.0.to_be_bytes().to_vec();
-    if cell.role() != Some(Role::Mark) {
-        name.extend(cell.version.to_bytes());
-    }
+    let mut name = [&cell.column.0.to_be_bytes()[..], &cell.version.to_bytes()].concat();
     name.push(u8::from(cell.erased));
     if let Some(edit) = cell.edit {
         edit.encode(WriterId::MIN, &mut name);

@@ -144,8 +144,7 @@ fn forward(
     if cells.iter().all(|it| it.column != ColumnId::DELETED) {
         leave_out_what_deletes_write(&mut cells, has_late_delete);
     }
-    let last = cells.iter().max_by_key(|it| (!it.is_mark(), it.version));
-    let Some(last) = last.cloned() else {
+    let Some(last) = cells.iter().max_by_key(|it| it.version).cloned() else {
         return Ok(());
     };
     if !may_write(stored, author, (key, &row), &cells) {
