@@ -2,7 +2,8 @@
 import shutil
 
 from rig import answer, case, errors, expected_failure, until
-from steps_sync import DEFECTS, TWO_DEFECTS, back_up, founder, leave, restore, siding
+from steps_strict import revert_disk, snapshot_disk
+from steps_sync import DEFECTS, TWO_DEFECTS, back_up, comes_to, founder, leave, restore, siding
 
 
 def restore_while_the_link_stalls(f, seconds):
@@ -105,7 +106,7 @@ def moved_depot_waits_once_and_a_moved_tablet_works_offline(f):
 @expected_failure
 @case("wrong", "LEFT-7")
 def tablet_that_is_put_back_by_hand_answers_offline(f):
-    """It cannot be told from a folder that was only moved, and that must work offline."""
+    """The tablet knows that its folder is a copy, and takes it for one that was only moved."""
     _, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
 
     def work():
@@ -116,6 +117,23 @@ def tablet_that_is_put_back_by_hand_answers_offline(f):
     move_folder(f, tablet, work)
     tablet.cut()
     f.expect(not until(tablet.start(wait=False).usable, 60), "caught-up: it answers without its own update")
+
+
+@case("held", "LEFT-7")
+def tablet_whose_whole_disk_is_put_back_answers_from_that_until_it_is_in_reach(f):
+    """A limit: it starts on the same disk as after a crash at the moment of the snapshot."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
+    snapshot_disk(tablet)
+    tablet.rows("UPDATE defects SET note = 'broken rail' WHERE id = 1")
+    f.sync()
+    tablet.cut()
+    revert_disk(tablet)
+    f.require(until(tablet.start(wait=False).usable, 60), f"offline: {getattr(tablet, 'refusal', None)}")
+    f.expect((got := tablet.rows("SELECT note FROM defects")) == [("a",)], f"as-it-was: {got}")
+    tablet.rows("INSERT INTO defects VALUES (3, 1, 'loose bolt')")
+    tablet.heal()
+    for node in depot, tablet:
+        comes_to(f, "kept", node, "SELECT note FROM defects WHERE region = 1 ORDER BY id", [("broken rail",), ("loose bolt",)])
 
 
 def start_from_a_narrow_seed(f, is_behind):

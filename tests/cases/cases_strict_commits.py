@@ -2,7 +2,7 @@
 import threading
 import time
 
-from rig import LAN, Profile, Skip, case, connect, errors, expected_failure, until
+from rig import LAN, Profile, Skip, case, connect, errors, until
 from steps_strict import DEFECTS, back_up, commit_unconfirmed, restore, revert_disk, snapshot_disk
 
 
@@ -155,17 +155,20 @@ def unconfirmed_commit_is_dropped_after_a_snapshot_in_its_midst(f):
     f.expect(not depot.rows("TABLE siding.interrupted_commits"), "settles: the copy is still listed")
 
 
-@expected_failure
-@case("loss", "STRICT-11")
+@case("held", "STRICT-11")
 def nothing_warns_of_an_unconfirmed_commit_after_a_snapshot_in_its_midst(f):
-    """Its copy is set aside as after a crash, so only an application that has logged its 08007 knows to settle it."""
+    """A limit: its copy is set aside as after a crash, so only an application that has logged its 08007 knows to settle it."""
     depot, writer = strict_pair(f)
-    commit_unconfirmed(f, writer, depot, "INSERT INTO defects VALUES (3, 1, 'new')", lambda: snapshot_disk(writer))
+    name = commit_unconfirmed(f, writer, depot, "INSERT INTO defects VALUES (3, 1, 'new')", lambda: snapshot_disk(writer))
     revert_disk(writer)
     writer.heal(LAN)
     if writer.start().rows("SELECT * FROM defects WHERE id = 3"):
         raise Skip("the snapshot was taken after the commit")
-    f.expect(not until(lambda: not depot.rows("TABLE siding.in_doubt"), 120), "durable: a committed row is neither shown nor in doubt")
+    f.require(until(lambda: not depot.rows("TABLE siding.in_doubt"), 120), "settles: the copy waits for an operator")
+    f.sync()
+    kept = depot.rows("SELECT id FROM siding.interrupted_commits")
+    f.expect((name,) in kept, f"durable: the only copy of {name} was thrown away, and {kept} is left")
+    f.expect(not any(it.rows("SELECT FROM defects WHERE id = 3") for it in f.nodes), "unsettled: a copy has become visible by itself")
 
 
 @case("held", "STRICT-11")

@@ -4,7 +4,7 @@ import shutil
 import subprocess
 import time
 
-from rig import LAN, Link, answer, case, expected_failure, until
+from rig import LAN, Link, answer, case, until
 from steps_strict import DEFECTS, add_defects, back_up, restart, restore, revert_disk, snapshot_disk
 from steps_schema import take_schema
 
@@ -372,10 +372,10 @@ def keys_that_a_second_restore_repeats_are_listed(f):
     f.expect(until(lambda: count_listed() == shared, 60, 0.2), f"listed: {count_listed()} of {shared} rows")
 
 
-@expected_failure
-@case("wrong", "STRICT-2")
+@case("held", "STRICT-2")
 def offline_tablet_repeats_keys_after_a_disk_snapshot(f):
-    _, tablet = f.pair(*DEFECTS)
+    """A limit: it must count on as after a crash, and may have used any value that its disk knows of. Both rows are kept and listed."""
+    depot, tablet = f.pair(*DEFECTS)
     tablet.rows(add_defects(1))
     snapshot_disk(tablet)
     delivered = set(tablet.rows(f"{add_defects(20_000)} RETURNING id"))
@@ -383,4 +383,12 @@ def offline_tablet_repeats_keys_after_a_disk_snapshot(f):
     tablet.cut()
     revert_disk(tablet)
     repeated = delivered & set(tablet.start().rows(f"{add_defects(10)} RETURNING id"))
-    f.expect(not repeated, f"serial-keys: {len(repeated)} of 10 are repeats")
+    f.require(repeated, "set-up: no key was repeated")
+    tablet.heal()
+    f.sync()
+    wanted = sorted([key for key, in repeated] * 2)
+    for node in depot, tablet:
+        def listed_keys(node=node):
+            return [key for key, in node.rows("SELECT (row_data->>'id')::int FROM siding.conflicts WHERE kind = 'unique' ORDER BY 1")]
+        f.expect(until(lambda: listed_keys() == wanted, 60, 0.2), f"listed: {node.name} lists {listed_keys()}, and not {wanted}")
+        f.expect(node.one("SELECT count(*) FROM defects") == 20_011, f"kept: rows are gone from {node.name}")

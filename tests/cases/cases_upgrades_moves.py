@@ -5,7 +5,7 @@ import os
 from cases_history_authors import author_of_a_moved_row
 from cases_sync_releases import earlier_transaction_and_a_release, restore_to_before_a_rule
 from cases_upgrades_namesakes import NEEDS_0_4
-from rig import Skip, by_hand, case, listed
+from rig import Skip, by_hand, case, expected_failure, listed
 from steps_sync import DEFECTS, comes_to
 
 
@@ -32,6 +32,13 @@ def begin_with_the_old_release(f):
 @case("wrong", "LEDGER-6")
 def row_that_0_4_0_has_moved_names_its_writer(f):
     author_of_a_moved_row(f, (2,), begin_with_the_old_release(f))
+
+
+@by_hand(NEEDS_0_4)
+@expected_failure
+@case("wrong", "WAITS-2")
+def release_by_0_4_0_tears_an_earlier_transaction(f):
+    earlier_transaction_and_a_release(f, True, begin_with_the_old_release(f))
 
 
 @by_hand(NEEDS_0_4)

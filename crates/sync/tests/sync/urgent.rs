@@ -1,8 +1,9 @@
 //! What an urgent transaction passes, what it takes along, and what it waits for. No batch moves in these tests until they end.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use siding_store::{Assignment, BlobId, ColumnId, Location, RowKey, TableId, WriteSet};
+use siding_store::{Assignment, BlobId, ColumnId, Location, RowKey, ScopeId, TableId, WriteSet};
 
 use crate::blobs::{PHOTOS, draft_photo, noise};
 use crate::collection::{collect, collect_hastily, delete, relocate};
@@ -701,4 +702,101 @@ fn a_value_that_a_collected_delete_saw_in_another_scope_is_not_listed() {
         !lists_what_a_collected_delete_saw("a", None),
         "the delete had ended it"
     );
+}
+
+/// Two tablets that hold both of a moved row's scopes have collected its delete. The depot and the mate, who has the row in b,
+/// never had that. Returns them unconnected.
+fn fleet_with_two_witnesses() -> (Fleet, RowKey) {
+    let other_tablet = OTHER_DEPOT;
+    let (mut fleet, _) = fleet_of(&["all", "ab", "b", "ab"]);
+    let key = fleet.insert(DEPOT, "*", 1)[0];
+    for (home, writer) in [('a', TABLET), ('b', MATE)] {
+        relocate(&mut fleet, DEPOT, key, home);
+        fleet.sync(writer, DEPOT);
+        fleet.commit_with(writer, |it, draft| it.note(writer, draft, key, b"cracked"));
+        fleet.pass(Duration::from_secs(60));
+        fleet.commit_with(DEPOT, |it, draft| it.note(DEPOT, draft, key, b"mended"));
+        fleet.sync(writer, DEPOT);
+    }
+    fleet.sync(TABLET, DEPOT);
+    relocate(&mut fleet, TABLET, key, 'a');
+    delete(&mut fleet, TABLET, &[key]);
+    fleet.sync(other_tablet, TABLET);
+    for witness in [TABLET, other_tablet] {
+        collect_hastily(&fleet, witness);
+        assert!(records_of_last_writes(&fleet, witness).contains(&scope('a')));
+    }
+    fleet.links.clear();
+    (fleet, key)
+}
+
+/// The scopes of which `node` has such a record.
+fn records_of_last_writes(fleet: &Fleet, node: usize) -> BTreeSet<ScopeId> {
+    let mut scopes = BTreeSet::new();
+    let visited = fleet.store(node).own_records().visit(|key, _| {
+        if let [b'v', _, _, _, _, rest @ ..] = key {
+            scopes.insert(ScopeId(u64::from_be_bytes(*rest.first_chunk().unwrap())));
+        }
+        Ok::<_, siding_store::Error>(())
+    });
+    visited.unwrap();
+    scopes
+}
+
+#[test]
+fn witnesses_of_a_collected_delete_end_no_later_edit_of_the_same_writer() {
+    let (mut fleet, key) = fleet_with_two_witnesses();
+    fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"broken"));
+    fleet.connect_all();
+    collect(&mut fleet, Duration::from_secs(20));
+    assert!(lists(&fleet, key, b"broken"));
+    assert!(!lists(&fleet, key, b"cracked"));
+}
+
+#[test]
+fn witnesses_of_a_collected_delete_do_not_answer_each_other_for_ever() {
+    let (mut fleet, key) = fleet_with_two_witnesses();
+    // Each collects as soon as it has answered, and so is always ready to answer again.
+    for _ in 0..3 {
+        for (node, peer) in [(TABLET, DEPOT), (OTHER_DEPOT, TABLET), (MATE, OTHER_DEPOT)] {
+            fleet.sync(node, peer);
+            collect_hastily(&fleet, node);
+        }
+    }
+    fleet.connect_all();
+    for _ in 0..3 {
+        collect(&mut fleet, Duration::from_secs(20));
+    }
+    let heads = fleet.heads(DEPOT);
+    collect(&mut fleet, Duration::from_secs(20));
+    assert_eq!(fleet.heads(DEPOT), heads);
+    assert!(!lists(&fleet, key, b"cracked"));
+    for node in 0..4 {
+        assert_eq!(fleet.store(node).snapshot().cutoffs().unwrap().len(), 0);
+    }
+}
+
+/// A record can have the row's key (REFUTE-1).
+#[test]
+fn a_witness_keeps_no_record_of_a_scope_that_it_has_given_up() {
+    let (mut fleet, _) = fleet_with_two_witnesses();
+    fleet.set_scopes(TABLET, "b");
+    (0..4).for_each(|node| fleet.inform(node));
+    fleet.connect_all();
+    collect(&mut fleet, Duration::from_secs(20));
+    let holdings = fleet.store(TABLET).snapshot().holdings().clone();
+    assert!(!holdings.contains(scope('a')));
+    assert!(!records_of_last_writes(&fleet, TABLET).contains(&scope('a')));
+    assert!(records_of_last_writes(&fleet, OTHER_DEPOT).contains(&scope('a')));
+}
+
+/// REFUTE-1.
+#[test]
+fn a_witness_forgets_after_a_year_although_it_makes_no_further_record() {
+    let (mut fleet, _) = fleet_with_two_witnesses();
+    fleet.pass(Duration::from_secs(450 * 86_400));
+    let plain = fleet.insert(TABLET, "a", 1);
+    delete(&mut fleet, TABLET, &plain);
+    collect_hastily(&fleet, TABLET);
+    assert_eq!(records_of_last_writes(&fleet, TABLET), BTreeSet::new());
 }
