@@ -25,7 +25,7 @@ def reached_depot_counts_a_keeper_that_is_gone(f):
     f.require(until(lambda: delivered(tablet), 60), f"converges: {errors(tablet)}")
     first.kill()
     tablet.heal(Profile(2, 100, 0))
-    second.start().rows("SELECT siding.revoke('first')")
+    second.start().rows("SELECT siding.revoke('first', force => true)")
     f.require(until(lambda: count(second) == 5, 60), f"converges: {errors(tablet)}")
     time.sleep(5)  # The tablet hears of the revocation, and is asked for the photographs, which take 20 s.
     f.require(until(lambda: delivered(tablet), 90), f"converges: {errors(tablet)}")
@@ -186,7 +186,7 @@ def tablet_keeps_what_was_replaced_in_another_scope(f):
 
 @case("stuck", "PHOTO-53")
 def author_never_evicts_what_was_replaced_in_another_scope(f):
-    """A tablet's rows leave it, and all photographs but one are removed where it cannot hear of that. It needs the room, and must let just those go."""
+    """A tablet's rows leave it, and all photographs but one are removed where it cannot hear of that. It needs the room, and must let them go once they are safe."""
     depot = f.add("depot", flags=PROMPT)
     depot.run([TABLE, SCOPE, ATTACH])
     tablet = f.add("tablet", [depot], (1,), ["--attachments-mb", "0", *PROMPT])
@@ -196,8 +196,9 @@ def author_never_evicts_what_was_replaced_in_another_scope(f):
     f.sync()
     tablet.stop()
     tablet.start()
-    f.expect(until(lambda: len(files(tablet)) <= 1, 60), f"evicted: the tablet has {len(files(tablet))} files")
-    f.expect([jpeg(0)[:1000] in path.read_bytes() for path in files(tablet)] == [True], "kept: not the one that is still needed")
+    f.expect(not until(lambda: len(files(tablet)) < 4, 3), "kept: the tablet has let go on one receipt")
+    f.require(back_up(f, depot).returncode == 0, "backs-up: it failed")
+    f.expect(until(lambda: not files(tablet), 60), f"evicted: the tablet has {len(files(tablet))} files")
 
 
 def cut_off_amid_values(f):
@@ -626,7 +627,7 @@ def author_with_a_late_change_waits_for_a_value_that_the_depot_lacks(f):
     lost.cut()
     take_schema(lost)
     lost.rows("CREATE TABLE forged (id int)")
-    depot.run(["SELECT siding.revoke('lost')", "SELECT siding.distrust('lost')"])
+    depot.run(["SELECT siding.revoke('lost', force => true)", "SELECT siding.distrust('lost')"])
     to_depot = author.links["depot"]
     author.links = {"lost": Link(f.emu, lost.sync_port, Profile(1, 100, 0))}
     author.start()
