@@ -45,6 +45,12 @@ fn record_key(period: u32, scope: ScopeId, key: RowKey) -> [u8; 33] {
     keys::join(keys::LAST_WRITES, &parts)
 }
 
+/// The scope in the key of a record or of a run.
+pub(crate) fn scope_of(key: &[u8]) -> Option<ScopeId> {
+    let after_period = key.get(1 + size_of::<u32>()..)?;
+    Some(ScopeId(u64::from_be_bytes(*after_period.first_chunk()?)))
+}
+
 /// Whether the node keeps a record of every row that it collects.
 pub(crate) fn keeps_all(snapshot: &Snapshot) -> bool {
     *snapshot.holdings() == ScopeSet::Everything

@@ -9,7 +9,7 @@ use siding_disk::Result;
 use crate::gc::ahead::Backlogs;
 use crate::gc::deaths;
 use crate::gc::last_writes::{
-    self, PERIOD, PERIOD_MICROS, PERIODS_KEPT, keeps_all, may_end_edits_elsewhere, period,
+    self, PERIOD, PERIOD_MICROS, PERIODS_KEPT, keeps_all, may_end_edits_elsewhere, period, scope_of,
 };
 use crate::gc::tombstone::Cutoff;
 use crate::keys::{self, Sink};
@@ -66,11 +66,12 @@ impl Store {
             let backlogs = Backlogs::find(&snapshot, scope, |it| has_answered(it, scope), now)?;
             snapshot.visit_tombstones(scope, |tombstones| {
                 let (mut due, mut places) = (Vec::new(), CollectedPlaces::default());
-                let mut leaves_records = keeps_all(&snapshot);
+                // Earlier records must expire, even if no more are made.
+ let mut has_records = keeps_all(&snapshot) || period(&snapshot)?.is_some();
                 for (key, document) in tombstones {
                     if is_due(scope, cutoff, key, &document) && !backlogs.may_need(&document) {
                         due.push(key);
-                        leaves_records |= may_end_edits_elsewhere(scope, key, &document);
+                        has_records |= may_end_edits_elsewhere(scope, key, &document);
                         places.add(&snapshot, scope, &document)?;
                     } else {
                         sweep.passed_over += 1;
@@ -78,7 +79,7 @@ impl Store {
                 }
                 if !due.is_empty() {
                     // A bad disk does not stop it, since collecting is what makes room.
-                    if leaves_records
+                    if has_records
                         && let Err(error) = self.begin_period()
                         && !error.is_bad_disk()
                     {
@@ -189,18 +190,37 @@ impl Store {
         let oldest = now.saturating_sub(PERIODS_KEPT).to_be_bytes();
         let oldest = keys::prefixed(keys::LAST_WRITES, &oldest);
         let expired = snapshot.scan_between(&[keys::LAST_WRITES], &oldest);
-        let mut expired = expired.decoded(|key, _| Ok(key.to_vec())).peekable();
-        loop {
-            let mut draft = self.draft(&snapshot);
+        self.remove_records(expired.decoded(|key, _| Ok(key.to_vec())))?;
+        let mut draft = self.draft(&snapshot);
+        draft.skip_gate();
+        draft.put_local(PERIOD, &now.to_be_bytes());
+        self.commit(draft).map(drop)
+    }
+
+    /// Removes the records of the scopes that this node has given up, since they can have rows' keys.
+    pub(crate) fn forget_last_writes(&self) -> Result<()> {
+        let snapshot = self.snapshot();
+        if keeps_all(&snapshot) {
+            return Ok(());
+        }
+        let records = snapshot.scan_prefix(&[keys::LAST_WRITES], 0);
+        let keys = records.decoded(|key, _| {
+            let is_held = scope_of(key).is_some_and(|it| snapshot.holdings().contains(it));
+            Ok((!is_held).then(|| key.to_vec()))
+        });
+        self.remove_records(keys.filter_map(Result::transpose))
+    }
+
+    fn remove_records(&self, keys: impl Iterator<Item = Result<Vec<u8>>>) -> Result<()> {
+        let mut keys = keys.peekable();
+        while keys.peek().is_some() {
+            let mut draft = self.draft(&self.snapshot());
             draft.skip_gate();
-            for key in expired.by_ref().take(REMOVED_AT_ONCE) {
+            for key in keys.by_ref().take(REMOVED_AT_ONCE) {
                 draft.local.set(key?, None);
-            }
-            if expired.peek().is_none() {
-                draft.put_local(PERIOD, &now.to_be_bytes());
-                return self.commit(draft).map(drop);
             }
             self.commit(draft)?;
         }
+        Ok(())
     }
 }

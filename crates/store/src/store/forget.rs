@@ -119,6 +119,8 @@ impl Store {
         engine.collection_note.lock().add(&engine.folder, voided);
         // They have cells of those scopes. If this fails, the next trimming does it.
         _ = self.remove_forgotten_cuts();
+        // If this fails, they go with the next scope or when they expire.
+        _ = self.forget_last_writes();
         Ok(())
     }
 

@@ -749,7 +749,12 @@ fn witnesses_of_a_collected_delete_end_no_later_edit_of_the_same_writer() {
     fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"broken"));
     fleet.connect_all();
     collect(&mut fleet, Duration::from_secs(20));
-    assert!(lists(&fleet, key, b"broken"));
+    for node in 0..4 {
+        let row = fleet.store(node).snapshot().document(key).unwrap();
+        let late = row.cell(NOTE).unwrap();
+        assert!(row.is_deleted() && !late.erased && !row.was_seen_by_delete(late));
+        assert_eq!(*late.value, *b"broken");
+    }
     assert!(!lists(&fleet, key, b"cracked"));
 }
 
