@@ -35,7 +35,8 @@ The pass over the rows first ran in the background. A tablet that joined at once
 
 ## Limits
 
-Each is in docs/upgrading.md. All but LEFT-6's have a case of what happens.
+These were our arguments. [A second attempt](limits-that-stand.md) refuted those for WAITS-2, LEFT-6 and a half of LEFT-4, which are open again.
+The others are in docs/upgrading.md, each with a case of what happens.
 
 - **LEFT-4.** An update of 0.3.0 that had seen another's value and one that had not leave the same cells. To list both would list every overwritten value.
 - **SYNC-310.** With no record of the move, a row that went to a lost scope and one that was deleted leave the same bytes on every survivor. A backup after the upgrade removes the need for such a restore.

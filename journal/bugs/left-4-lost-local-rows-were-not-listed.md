@@ -16,3 +16,5 @@
 `losing_value_that_0_3_0_wrote_is_listed` shows that, and is expected to fail. It passes with the binary of 0.4.0.
 
 **In 0.6.0** the other half is a stated limit, with a case of what happens ([earlier-releases.md](../earlier-releases.md)).
+
+[A second attempt at each proof](../limits-that-stand.md) left that only for values that lost before the upgrade. For those that meet after it, the expected failure is there again.

@@ -17,3 +17,5 @@ We had thought that this needs a release. It does not. A row from after the upgr
 **What is left,** by reading. A further move by a node that lacks the row's first scope has no such link, and nor has that of a row whose root 0.1.0 forgot.
 
 **In 0.6.0** what is left is a stated limit ([earlier-releases.md](../earlier-releases.md)).
+
+[A second attempt at each proof](../limits-that-stand.md) took that back. `late_move_revives_a_collected_row_that_a_lone_node_of_0_1_0_gave_its_scope` reproduces the forgotten root, and is expected to fail. A mover that only lacked the first scope revived nothing.

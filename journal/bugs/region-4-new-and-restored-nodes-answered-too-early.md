@@ -20,3 +20,5 @@ Many tests restore a node while they keep its peers away. The test rigs then giv
 
 No fix for that is possible while tablets work offline. In one run a tablet is stopped and its folder moved. In another the folder is copied, the tablet works and syncs, and the copy is put back. With no link, the node starts on the same bytes
 in both, and hears the same. It must answer in the first, so it answers in the second. The same goes for a depot that was backed up before anybody joined, which looks like a fleet of one.
+
+[A second attempt at each proof](../limits-that-stand.md) found that this holds only for a whole disk. A record outside the folder would tell a copy that was put back from one that was moved, so that expected failure stays.

@@ -16,3 +16,5 @@ A loss of unknown rows can be listed that is none, if the copy lacks empty place
 
 **Reproduced for 0.6.0**, with 9,000 overwritten writes: `unmarked_places_that_a_merge_has_left_empty_are_listed_only_until_their_writer_is_back`. No row is lost, and the entry goes at the next sync with their writer.
 A higher limit would only move it, since a compaction drops the removals. It is then [what no node can tell](../listed-losses.md).
+
+[A second attempt at each proof](../limits-that-stand.md) took that back for the limit of 8,192, which ranges would remove. `nothing_is_listed_however_many_places_a_merge_has_left_empty` is its expected failure.

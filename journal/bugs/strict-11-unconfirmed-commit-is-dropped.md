@@ -43,4 +43,4 @@ The crash case passes with all of its old demands. The snapshot case asked for t
 **What is left.** Nothing warns in the snapshot's history, so the application must have kept its `08007`. By the argument above, no peer can know when to warn.
 A copy all of whose values had been beaten by later writes was dropped too. It is kept since [LEDGER-13](LEDGER-13-unconfirmed-addition-is-dropped.md).
 
-The missing warning is shown by `nothing_warns_of_an_unconfirmed_commit_after_a_snapshot_in_its_midst`, which is expected to fail.
+The missing warning is shown by `nothing_warns_of_an_unconfirmed_commit_after_a_snapshot_in_its_midst`. It is [a limit that stands](../limits-that-stand.md), so the case asserts what does happen.

@@ -16,3 +16,5 @@ A salvage's record has the same bound, which is the head that it kept (`a_salvag
 `release_by_0_4_0_tears_an_earlier_transaction` is expected to fail.
 
 **In 0.6.0** a release by 0.4.0 is a stated limit, with a case of what happens ([earlier-releases.md](../earlier-releases.md)).
+
+[A second attempt at each proof](../limits-that-stand.md) took that back, since a depot's head still tells. The expected failure is there again.

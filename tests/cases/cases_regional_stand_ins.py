@@ -2,7 +2,7 @@
 import os
 import shutil
 
-from rig import Profile, answer, case, until
+from rig import Profile, case, until
 from steps_retirement import revoke_after_a_backup
 from steps_store import small_disk
 from steps_sync import DEFECTS, TWO_DEFECTS, comes_to, founder, regional_depot
@@ -16,10 +16,10 @@ def revoke_the_office_beside_a_promoted_depot(f, is_promoted):
     if is_promoted:
         office.rows("SELECT siding.set_all_scopes('east')")
         f.require(until(lambda: east.rows("SELECT FROM siding.nodes WHERE name = 'east' AND scopes IS NULL"), 30), "set-up: it has not heard")
-    said = answer(east, "SELECT siding.revoke('office')")
+    state = revoke_after_a_backup(f, east, east, "office")
     east.heal(Profile(1000, 1, 0))
-    f.note(said)
-    if not isinstance(said, str):
+    f.note(state)
+    if not state:
         comes_to(f, "last-copy-kept", east, "SELECT count(*) FROM defects", [("50000",)], 20)
 
 

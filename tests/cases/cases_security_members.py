@@ -162,6 +162,7 @@ def head_office_and_region(f):
 
 
 FULL_DEPOTS = "SELECT name FROM siding.nodes WHERE may_change_schema AND shut_out IS NULL ORDER BY 1"
+LAST_FULL_DEPOT = "is the last node that holds everything"  # An absent or unsafe depot is refused with the same SQLSTATE.
 
 
 @case("held")
@@ -177,30 +178,30 @@ def last_full_depot_is_neither_revoked_nor_narrowed_by_accident(f):
     key = head.one("SELECT key FROM siding.nodes WHERE is_local")
     for node in regional, head:
         for call in "revoke('head')", f"revoke('{key}')", "revoke('head', force => false)", "set_scopes('head', '{1}')":
-            state = node.state(f"SELECT siding.{call}")
-            f.expect(state == "55000", f"refused: {call} gave {state} on {node.name}")
+            said = answer(node, f"SELECT siding.{call}")
+            f.expect("ERROR 55000" in said and LAST_FULL_DEPOT in said, f"refused: {call} gave {said} on {node.name}")
         f.expect(node.rows(FULL_DEPOTS) == [("head",)], f"kept: {node.name} knows of {node.rows(FULL_DEPOTS)}")
 
 
-def give_up_the_last_full_depot(f, call):
+def give_up_the_last_full_depot(f, call, afterwards):
     head, regional = head_office_and_region(f)
     head.stop()
     regional.rows(f"SELECT siding.{call}")
     f.expect(not regional.rows(FULL_DEPOTS), "forced: the head office is still a full depot")
-    state = regional.state("SELECT siding.revoke('head', force => true)")
+    state = regional.state(f"SELECT siding.{afterwards}")
     f.expect(state is None, f"afterwards: a revocation gave {state}")
 
 
 @case("held")
 def last_full_depot_is_revoked_by_force(f):
     """As after its theft."""
-    give_up_the_last_full_depot(f, "revoke('head', force => true)")
+    give_up_the_last_full_depot(f, "revoke('head', force => true)", "revoke('head')")
 
 
 @case("held")
 def last_full_depot_is_narrowed_by_force(f):
     """The same for a change of its scopes."""
-    give_up_the_last_full_depot(f, "set_scopes('head', '{1}', force => true)")
+    give_up_the_last_full_depot(f, "set_scopes('head', '{1}', force => true)", "revoke('head', force => true)")
 
 
 @case("hole", "SEC-45")

@@ -80,6 +80,9 @@ def revoke_both_full_depots(f, is_full):
         if is_full:
             fill(f, hub, disk, 2)
         states = [hub.state(f"SELECT siding.revoke({arguments})") for arguments in ("'second', force => true", "'first'")]
+        # The SQLSTATE would be the same if the guard were gone, since the depot is absent too.
+        said = answer(hub, "SELECT siding.revoke('first')")
+        f.expect(is_full or "is the last node that holds everything" in said, f"keeps-a-full-depot: the refusal is {said}")
         out = hub.rows("SELECT name FROM siding.nodes WHERE shut_out IS NOT NULL")
         wanted = (["53100", "55000"], []) if is_full else ([None, "55000"], [("second",)])
         f.expect((states, out) == wanted, f"keeps-a-full-depot: got {states}, and {out} are shut out")

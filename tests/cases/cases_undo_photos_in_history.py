@@ -2,6 +2,7 @@
 from cases_undo_moved_photos import DELETE, MOVE, UNDO, change_before_the_bytes_come, deliver, undo_after_a_wipe
 from rig import LAN, Link, case, until
 from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, delivered, digest, files, read, set_mode, take
+from steps_retirement import revoke_after_a_backup
 from steps_strict import restart
 from steps_sync import behind, founder, regional_depot
 
@@ -96,9 +97,11 @@ def photograph_that_came_before_its_delete_goes_with_the_history(f):
 def undo_on_the_successor(f, is_late):
     new = deleted_photograph(f, is_late, has_successor=True)
     f.sync(new)
-    state = new.state("SELECT siding.revoke('depot')")
+    # While the revocation is refused, the old keeper could still supply the bytes.
+    f.require(until(lambda: not revoke_after_a_backup(f, new, new, "depot"), 60), "revokes: it is refused for good")
+    f.nodes[0].kill()
     new.run([UNDO])
-    f.expect(until(lambda: read(new, 1) == digest(1), 30), f"undone: the revocation gave {state}, and the successor gives {read(new, 1)}")
+    f.expect(until(lambda: read(new, 1) == digest(1), 30), f"undone: the successor gives {read(new, 1)}")
 
 
 @case("loss", "CORE-435")

@@ -6,7 +6,7 @@ from cases_schema_cascades import CASCADE
 from cases_schema_drops import DROP_SPARES, TAGGED
 from cases_upgrades_names import NEEDS_BINARY, old_depot
 from fleet import free_port
-from rig import Skip, answer, by_hand, case, listed, until
+from rig import Skip, answer, by_hand, case, expected_failure, listed, until
 from steps_expiry import PROMPT, collected
 from steps_schema import SPARES, take_schema
 from steps_sync import DEFECTS, bulk, comes_to
@@ -104,14 +104,14 @@ def row_that_0_3_0_showed_in_part_stays_so_until_a_depot_has_heard(f):
     f.expect(until(lambda: tablet.rows("TABLE remarks") == [(2, 4, "open")], 30), f"mended: {tablet.rows('TABLE remarks')}")
 
 
-def move_a_collected_row(f, is_old):
+def move_a_collected_row(f, is_old, schema=(*DEFECTS, OPEN), region=1):
     """A tablet moves the row to its mate's region. It is deleted and collected without both, and only the mate comes back."""
     if "FIRST_BINARY" not in os.environ:
         raise Skip("FIRST_BINARY is not set")
     depot = f.runs(f.add("depot", start=False), os.environ["FIRST_BINARY"]).start()
-    depot.run([*DEFECTS, OPEN] if is_old else DEFECTS)
+    depot.run(schema if is_old else DEFECTS)
     mate = old_node(f, "mate", [depot], (2,))
-    tablet = old_node(f, "tablet", [depot, mate], (1, 2))
+    tablet = old_node(f, "tablet", [depot, mate], (region, 2))
     f.settle()
     depot.flags = PROMPT
     upgrade(f)
@@ -134,6 +134,19 @@ def move_a_collected_row(f, is_old):
 @case("wrong", "LEFT-6")
 def late_move_revives_a_collected_row_of_0_1_0(f):
     move_a_collected_row(f, is_old=True)
+
+
+@by_hand(NEEDS_0_1)
+@expected_failure
+@case("wrong", "LEFT-6")
+def late_move_revives_a_collected_row_that_a_lone_node_of_0_1_0_gave_its_scope(f):
+    move_a_collected_row(f, is_old=True, schema=[DEFECTS[0], OPEN, DEFECTS[1]])
+
+
+@by_hand(NEEDS_0_1)
+@case("held", "LEFT-6")
+def late_move_by_a_tablet_that_lacks_the_first_scope_revives_no_collected_row_of_0_1_0(f):
+    move_a_collected_row(f, is_old=True, schema=[*DEFECTS, OPEN, "UPDATE defects SET region = 3"], region=3)
 
 
 @by_hand(NEEDS_0_1)

@@ -56,6 +56,10 @@ class Checker(crossed_check.Checker):
         for t in (t for t in self.committed.values() if "undone" in t):
             receipts = 0 if "refusal" in t else 1  # An undelete leaves it.
             self.figures["undos that were refused, and undeleted"] += "refusal" in t
+            # A depot's history has all of its own transactions, and can lack only the bytes of a photograph.
+            is_own = {scrapping["node"] for scrapping in self.scrapped[t["of_row"]]} == {t["node"]}
+            if is_own and "refusal" in t and "a large value that this depot lacks" not in t["refusal"]:
+                self.broke("D68", f"{self.name(t['id'])} could not undo its own node's transaction: {t['refusal']}")
             is_overtaken = (t["undone"], t["made"]) == ([receipts, 0], []) and len(self.scrapped[t["of_row"]]) > 1
             self.figures["undos that a second delete overtook"] += is_overtaken
             if not is_overtaken and (t["undone"], len(t["made"])) != ([PIECES + 1 + receipts, 0], 1):
