@@ -1,11 +1,11 @@
 # A second reading of the tests that changed for 0.6.0
 
-These verdicts are model-labelled. The model wrote none of the changes, and read every changed or deleted test and checker since 8ce9202f. It last read LASTREAD.
-It asked of each whether it is as strict as before, or weaker only by what a new rule says. New tests were not judged.
+These verdicts are model-labelled. The model wrote none of the changes, and read every changed or deleted test and checker since 8ce9202f. It last read 0bf45f59.
+It asked of each whether it is as strict as before, or weaker only by what a new rule says. Of the new tests, only one was judged.
 
 ## Weaker than its rule allows, and now strict again
 
-Most of these had not been edited at all. A revocation now has two more reasons to fail with `55000`, so a case could pass for the wrong one.
+Several of these had not been edited at all. A revocation now has two more reasons to fail with `55000`, so a case could pass for the wrong one.
 
 | test | what was lost | now |
 | --- | --- | --- |
@@ -14,6 +14,7 @@ Most of these had not been edited at all. A revocation now has two more reasons 
 | `last_full_depot_is_revoked_by_force` | Its second revocation was given `force`, which it does not need. | It is plain again. |
 | SUSPECT-1's two cases | The promoted depot had no backup, so it was refused whatever it held. | It is backed up first. |
 | `regional_check.py`, D68 | Any undo could be refused, even all of them. | The head office's own transactions may be refused only for a photograph that it lacks. In one run, 3 of 11 undos were refused, all of other nodes' transactions. |
+| `random_migrations_leave_each_peers_value_…` | Its author took copies out of the migrations after the backup, when seeds 3, 4 and 13 stalled. | They are back. The stall is not OPS-4 and no bug: a scoped table's copy is only on depots, so the restore destroys half of a client's transaction. Only then may the run release, and it demands the `incomplete` entry and every value. Seeds 1 to 11 and 13 pass. |
 | WAITS-2, LEFT-4 | Expected failures had become tests of limits. | The proofs [fell](limits-that-stand.md), and the expected failures are back. |
 
 `tablets_are_wiped_when_they_say_so`, which is run by hand, revokes a dead depot on half of its seeds. It lacked `force`.
@@ -22,7 +23,7 @@ Most of these had not been edited at all. A revocation now has two more reasons 
 
 | test | the rule |
 | --- | --- |
-| `force => true` in about 35 calls, and in `record.py` | An absent depot is revoked only by force. No assertion changed. The cases of refusals back the successor up first, so they still fail for the right reason. |
+| `force => true` in some 35 calls, and in `record.py` | An absent depot is revoked only by force. No assertion changed. The cases of refusals back the successor up first, so they still fail for the right reason. |
 | `successor_with_every_photograph_revokes_…`, `depot_with_a_full_disk_revokes_…` | The same. The second still demands that nobody is shut out. |
 | `restored_fleet_of_one_never_waits` | A restored founder that listens waits, so this one no longer listens. OPS-30's case has the other half. |
 | The rig's backup job, and `back_up_if_awaited` | A filled table's rows move only once they are safe. The job would hide a move that waits wrongly, but `cases_safety_moves.py` stops it, and has a second depot, an empty table and a lone node. `Node.sync` gets its time again after a backup. |

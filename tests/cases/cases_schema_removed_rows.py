@@ -2,7 +2,7 @@
 import hashlib
 import random
 
-from rig import answer, case, connect, listed, until
+from rig import answer, case, connect, errors, listed, until
 from steps_merges import pause, resume
 from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, digest, files, set_mode, take
 from steps_schema import kept
@@ -196,6 +196,19 @@ MIGRATIONS = ["DROP TABLE @", "ALTER TABLE @ DROP a", "ALTER TABLE @ DROP a, DRO
               "ALTER TABLE @ ADD c text; UPDATE @ SET c = left(a, 1); ALTER TABLE @ DROP a", "ALTER TABLE @ RENAME a TO c; ALTER TABLE @ ADD a text",
               "ALTER TABLE @ ALTER a TYPE varchar USING a || id", "ALTER TABLE @ ALTER a TYPE text USING a || '.'",
               "ALTER TABLE @ DROP b; ALTER TABLE @ ADD b text"]
+ONLY_ON_DEPOTS = "SELECT object FROM siding.rules WHERE value = 'depots' ORDER BY 1"
+
+
+def release_lost_copies(f, depot, tablets):
+    """Only depots have a scoped table's copy. So the restore has destroyed half of a client's transaction, which takes a release."""
+    def held_back():
+        return depot.rows("SELECT name FROM siding.peers WHERE held_back AND last_error LIKE '%siding.release%'")
+
+    until(lambda: held_back() or all(tablet.sync(1) for tablet in tablets), 90)
+    if held := held_back():
+        f.note("released:", errors(depot))
+        depot.rows("SELECT siding.release(%s)", held[0])
+        f.expect(until(lambda: "incomplete" in [it[0] for it in listed(depot)], 60), "listed: the lost copy is not")
 
 
 @case("loss", "SCHEMA-1")
@@ -222,8 +235,8 @@ def random_migrations_leave_each_peers_value_visible_listed_or_kept(f):
         if isinstance(done := answer(tablet, f"{sql} RETURNING id"), list) and done:
             values.append((value, tablet, table))
 
-    def migrate(migrations=MIGRATIONS):
-        depot.state(dice.choice(migrations).replace("@", dice.choice(tables)))
+    def migrate():
+        depot.state(dice.choice(MIGRATIONS).replace("@", dice.choice(tables)))
 
     def come_or_go():
         tablet = dice.choice(tablets)
@@ -239,12 +252,16 @@ def random_migrations_leave_each_peers_value_visible_listed_or_kept(f):
     for tablet in away:
         resume(tablet)
     f.sync()
-    # A tablet brings the later migrations back to the restored depot. It could not bring a scoped table's copy, which only depots have.
+    # A tablet brings the later migrations back to the restored depot.
     back_up(f, depot)
+    backed_up = depot.rows(ONLY_ON_DEPOTS)
     for _ in range(3):
-        migrate([it for it in MIGRATIONS if "_copy" not in it])
+        migrate()
     f.sync()
+    loses_a_copy = depot.rows(ONLY_ON_DEPOTS) != backed_up
     restore(f, depot)
+    if loses_a_copy:
+        release_lost_copies(f, depot, tablets)
     f.sync()
     turn_history_over(f, depot)
     relations = [name for name, in depot.rows("SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND tablename <> 'work'")]

@@ -67,7 +67,7 @@ impl Store {
             snapshot.visit_tombstones(scope, |tombstones| {
                 let (mut due, mut places) = (Vec::new(), CollectedPlaces::default());
                 // Earlier records must expire, even if no more are made.
- let mut has_records = keeps_all(&snapshot) || period(&snapshot)?.is_some();
+                let mut has_records = keeps_all(&snapshot) || period(&snapshot)?.is_some();
                 for (key, document) in tombstones {
                     if is_due(scope, cutoff, key, &document) && !backlogs.may_need(&document) {
                         due.push(key);
