@@ -2,7 +2,7 @@
 import os
 import shutil
 
-from rig import Profile, case, until
+from rig import Profile, answer, case, until
 from steps_retirement import revoke_after_a_backup
 from steps_store import small_disk
 from steps_sync import DEFECTS, TWO_DEFECTS, comes_to, founder, regional_depot
