@@ -18,6 +18,7 @@ Several of these had not been edited at all. A revocation now has two more reaso
 | WAITS-2, LEFT-4 | Expected failures had become tests of limits. | The proofs [fell](limits-that-stand.md), and the expected failures are back. |
 
 `tablets_are_wiped_when_they_say_so`, which is run by hand, revokes a dead depot on half of its seeds. It lacked `force`.
+CORE-40's case of a sum that 0.4.0 masked, also run by hand, was still marked as an expected failure, and passes.
 
 ## Weaker by exactly a rule
 

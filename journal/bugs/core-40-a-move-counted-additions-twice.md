@@ -13,3 +13,4 @@
 **Cost.** A migration now replaces what its `USING` masks. But a sum's original still goes with its row if a cast has only rounded it, or an earlier release masked it. Both have expected failures.
 
 **In 0.6.0** the migration [replaces what a cast rounds](../rounding-casts.md) too, so no sum can have such an original unless an earlier release made it.
+A full depot mends one that was masked when it is upgraded. That case passes with 0.4.0's binary, and is no longer expected to fail.

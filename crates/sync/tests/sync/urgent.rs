@@ -645,16 +645,21 @@ fn a_late_move_by_a_tablet_that_then_loses_the_scope_lists_only_what_the_collect
     }
 }
 
+/// The depot moves the row to `home`, where its update beats one of `writer`.
+fn move_and_lose_an_update(fleet: &mut Fleet, key: RowKey, home: char, writer: usize) {
+    relocate(fleet, DEPOT, key, home);
+    fleet.sync(writer, DEPOT);
+    fleet.commit_with(writer, |it, draft| it.note(writer, draft, key, b"cracked"));
+    fleet.pass(Duration::from_secs(60));
+    fleet.commit_with(DEPOT, |it, draft| it.note(DEPOT, draft, key, b"mended"));
+    fleet.sync(writer, DEPOT);
+}
+
 /// Whether a lost value is listed although a collected delete has ended it, once all who knew but the `witness` are restored.
 fn lists_what_a_collected_delete_saw(birthplace: &str, witness: Option<usize>) -> bool {
     let (mut fleet, _) = fleet_of(&["all", "a", "b", "all"]);
     let key = fleet.insert(DEPOT, birthplace, 1)[0];
-    relocate(&mut fleet, DEPOT, key, 'b');
-    fleet.sync(MATE, DEPOT);
-    fleet.commit_with(MATE, |it, draft| it.note(MATE, draft, key, b"cracked"));
-    fleet.pass(Duration::from_secs(60));
-    fleet.commit_with(DEPOT, |it, draft| it.note(DEPOT, draft, key, b"mended"));
-    fleet.sync(MATE, DEPOT);
+    move_and_lose_an_update(&mut fleet, key, 'b', MATE);
     fleet.sync(OTHER_DEPOT, DEPOT);
     assert!(lists(&fleet, key, b"cracked"));
     let mut restored = vec![DEPOT, OTHER_DEPOT, MATE];
@@ -710,14 +715,8 @@ fn fleet_with_two_witnesses() -> (Fleet, RowKey) {
     let other_tablet = OTHER_DEPOT;
     let (mut fleet, _) = fleet_of(&["all", "ab", "b", "ab"]);
     let key = fleet.insert(DEPOT, "*", 1)[0];
-    for (home, writer) in [('a', TABLET), ('b', MATE)] {
-        relocate(&mut fleet, DEPOT, key, home);
-        fleet.sync(writer, DEPOT);
-        fleet.commit_with(writer, |it, draft| it.note(writer, draft, key, b"cracked"));
-        fleet.pass(Duration::from_secs(60));
-        fleet.commit_with(DEPOT, |it, draft| it.note(DEPOT, draft, key, b"mended"));
-        fleet.sync(writer, DEPOT);
-    }
+    move_and_lose_an_update(&mut fleet, key, 'a', TABLET);
+    move_and_lose_an_update(&mut fleet, key, 'b', MATE);
     fleet.sync(TABLET, DEPOT);
     relocate(&mut fleet, TABLET, key, 'a');
     delete(&mut fleet, TABLET, &[key]);
