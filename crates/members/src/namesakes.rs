@@ -119,6 +119,20 @@ impl Roster {
         Ok(members.iter().map(|member| member.node).collect())
     }
 
+    /// Fails if `name` stands for several keys, with those of `newcomers` that the roster lacks.
+    ///
+    /// An emptied device looks just like a lost one and its replacement, so what cannot be taken back needs a key.
+    pub fn require_one_key(&self, name: &str, mut newcomers: BTreeSet<NodeId>) -> Result<()> {
+        match self.named(name) {
+            Err(Error::UnknownNode(_)) => {}
+            named => newcomers.extend(named?),
+        }
+        if newcomers.len() > 1 {
+            return Err(shared_name(name, &newcomers));
+        }
+        Ok(())
+    }
+
     /// Those of the [named](Self::named) nodes that may be given scopes.
     ///
     /// A stolen tablet can certify further keys with its invite, under any name. Such a key has either

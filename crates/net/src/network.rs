@@ -250,6 +250,16 @@ impl Network {
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<BTreeSet<NodeId>> {
         let node = &self.node;
+        let news = node.authority.depot_news();
+        let newcomers = Vec::from_iter(news.invites.iter().filter(|(key, _)| {
+            let foreseen = node.authority.foreseen_member(**key);
+            node.authority.member(**key).is_none()
+                && foreseen.is_some_and(|it| it.name == name || key.to_string() == name)
+        }));
+        if remains == Remains::Wipe && node.authority.may_revoke(node.id) {
+            let keys = newcomers.iter().map(|(key, _)| **key).collect();
+            node.membership.roster().require_one_key(name, keys)?;
+        }
         let mut _turn = None;
         if last == LastFullDepot::Keep && node.authority.may_revoke(node.id) {
             let roster = node.membership.roster();
@@ -270,12 +280,6 @@ impl Network {
         let named = node.membership.roster().named(name).unwrap_or_default();
         let is_tablet = !named.iter().any(|it| node.is_depot(*it));
         let keep = |revocations| is_tablet && node.keep_own_revocations(revocations).is_ok();
-        let news = node.authority.depot_news();
-        let newcomers = Vec::from_iter(news.invites.iter().filter(|(key, _)| {
-            let foreseen = node.authority.foreseen_member(**key);
-            node.authority.member(**key).is_none()
-                && foreseen.is_some_and(|it| it.name == name || key.to_string() == name)
-        }));
         let mut revoked = match node.membership.revoke_with(name, last, remains, keep) {
             Err(siding_members::Error::UnknownNode(_)) if !newcomers.is_empty() => BTreeSet::new(),
             outcome => outcome?,

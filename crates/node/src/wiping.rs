@@ -1,26 +1,42 @@
 //! Erasing the folder of a node that a depot has ordered to.
 //!
 //! The marker comes first and stays. So a wipe that is cut short goes on at the next start, and the empty folder never founds a fleet.
+//! It has the hash of the node's key, so that it never erases another node that has been copied into the folder.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use siding_net::WIPED;
 use siding_platform::files::sync_directory;
 
+const KEY: &str = "node.key";
 /// These go first, since the rest is of little use without them.
-const FIRST: [&str; 2] = ["node.key", "rows"];
+const FIRST: [&str; 2] = [KEY, "rows"];
 /// An operator may have put these on another disk, behind a symbolic link. No other link is followed.
 const MAY_BE_LINKS: [&str; 4] = ["rows", "blobs", "staging", "relays"];
 
 /// Fails if the folder has been wiped, after finishing that.
 pub fn refuse_wiped(folder: &Path) -> Result<()> {
-    if folder.join(WIPED).exists() {
-        return wipe(folder);
+    let marker = folder.join(WIPED);
+    if !marker.exists() {
+        return Ok(());
     }
-    Ok(())
+    let noted = fs::read(&marker).unwrap_or_default();
+    if let Ok(wiped) = blake3::Hash::from_slice(&noted)
+        && hash_of_key(folder).is_some_and(|found| found != wiped)
+    {
+        bail!(
+            "a node was wiped in this folder, and it now has the files of another; to start that one, remove {}",
+            marker.display()
+        );
+    }
+    wipe(folder)
+}
+
+fn hash_of_key(folder: &Path) -> Option<blake3::Hash> {
+    Some(blake3::hash(&fs::read(folder.join(KEY)).ok()?))
 }
 
 /// Erases all in the folder, and fails with a message that says so.
@@ -54,7 +70,14 @@ fn erase(folder: &Path) -> io::Result<()> {
 }
 
 fn mark(folder: &Path) -> io::Result<()> {
-    File::create(folder.join(WIPED))?;
+    let path = folder.join(WIPED);
+    let mut marker = File::options().create(true).append(true).open(path)?;
+    if marker.metadata()?.len() == 0
+        && let Some(hash) = hash_of_key(folder)
+    {
+        // On a full disk an empty marker must do.
+        _ = (marker.write_all(hash.as_bytes())).and_then(|()| marker.sync_all());
+    }
     sync_directory(folder)
 }
 

@@ -42,8 +42,11 @@ impl Claim {
             }
             for found in snapshot.heads(scope, WriterId::MIN..=WriterId::MAX) {
                 let (writer, head) = found?;
-                let head = Dependency::at((scope, writer), head.position);
-                heads.extend(last_work(&snapshot, head)?);
+                let up_to = |position| Dependency::at((scope, writer), position);
+                heads.extend(last_work(&snapshot, up_to(head.position))?);
+                // A collected delete has left no item, and an older backup still has its row.
+                let collected = head.horizon.position.min(head.position);
+                heads.extend((collected > 0).then(|| up_to(collected)));
             }
         }
         let mut claim = Self::of_heads(heads);
