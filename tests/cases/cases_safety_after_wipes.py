@@ -94,7 +94,7 @@ def node_that_is_moved_into_a_wiped_folder_is_not_erased(f):
     comes_to(f, "spared", depot, IDS, [("1",)])
 
 
-def row_of_a_wiped_tablet(f):
+def row_of_a_wiped_tablet_survives(f, *statements):
     """It is safe on the head office and a regional depot. The head office's latest backup lacks it."""
     office = founder(f, *SCHEMA, name="office")
     north = regional_depot(f, "north", office, [], (1,))
@@ -106,30 +106,23 @@ def row_of_a_wiped_tablet(f):
     tablet.kill()
     office.rows("SELECT siding.revoke('tablet')")
     f.sync(north)
-    return office, north
-
-
-def survives_a_restore(f, office, north):
+    office.run(statements)
     until(lambda: not north.rows(IDS), 10)
     comes_to(f, "kept", restore(f, office), IDS, [("1",)], 15)
 
 
 @case("held", "BUFFER-4")
 def regional_depot_returns_the_row_of_a_wiped_tablet(f):
-    survives_a_restore(f, *row_of_a_wiped_tablet(f))
+    row_of_a_wiped_tablet_survives(f)
 
 
 @expected_failure
 @case("loss", "BUFFER-4")
 def depot_gives_up_a_scope_only_once_that_is_safe(f):
-    office, north = row_of_a_wiped_tablet(f)
-    office.rows("SELECT siding.set_scopes('north', ARRAY['2'])")
-    survives_a_restore(f, office, north)
+    row_of_a_wiped_tablet_survives(f, "SELECT siding.set_scopes('north', ARRAY['2'])")
 
 
 @expected_failure
 @case("loss", "BUFFER-5")
 def safe_row_stays_safe_when_it_changes_scope(f):
-    office, north = row_of_a_wiped_tablet(f)
-    office.rows("UPDATE photos SET region = 2")
-    survives_a_restore(f, office, north)
+    row_of_a_wiped_tablet_survives(f, "UPDATE photos SET region = 2")
