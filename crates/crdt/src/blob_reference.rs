@@ -180,14 +180,16 @@ impl Document {
     /// The cells that refer to blobs, each with its blob and whether that is an attachment.
     ///
     /// A scope that the row has left keeps its cells. If one is an attachment that has been overwritten
-    /// since, it is left out, as it would be gone had the row stayed. An ordinary value still counts: a
-    /// batch with its cell cannot be applied without it.
+    /// since, it is left out, as it would be gone had the row stayed. So is one that a late move has copied
+    /// from a deleted row. An ordinary value still counts: a batch with its cell cannot be applied without it.
     #[inline]
     pub fn blob_cells(&self, row: RowKey) -> impl Iterator<Item = (&Cell, BlobId, bool)> {
         self.all_cells().filter_map(move |cell| {
             let (id, is_attachment) = cell.blob(row)?;
-            let is_needed = !(is_attachment && self.has_overwritten(cell));
-            is_needed.then_some((cell, id, is_attachment))
+            let has_ended = is_attachment
+                && (self.has_overwritten(cell)
+                    || self.is_deleted() && self.was_seen_by_delete(cell));
+            (!has_ended).then_some((cell, id, is_attachment))
         })
     }
 

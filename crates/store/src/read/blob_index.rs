@@ -17,12 +17,8 @@ fn name_key(name: RowId) -> [u8; 1 + keys::ROW_ID_LEN] {
 /// of those cells say so.
 fn references(key: RowKey, document: &Document) -> SmallVec<[(BlobId, bool); 1]> {
     let mut found = SmallVec::<[(BlobId, bool); 1]>::new();
-    for (cell, id, is_attachment) in document.blob_cells(key) {
-        // A late move copies the cells of a row that has been deleted, and whose files are gone. An
-        // ordinary value has come with its batch, and must be here for the next peer.
-        if !(is_attachment && document.is_deleted() && document.was_seen_by_delete(cell)) {
-            found.push((id, is_attachment));
-        }
+    for (_, id, is_attachment) in document.blob_cells(key) {
+        found.push((id, is_attachment));
     }
     if found.len() > 1 {
         found.sort_unstable();
