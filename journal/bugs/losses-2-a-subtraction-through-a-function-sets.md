@@ -15,4 +15,4 @@
 
 **Tests.** `--case LOSSES-2`. The random case makes 600 programs of each seed, and demands a refusal for just those that assign the total.
 
-**What is left.** A total that goes through the client, a table, a setting or a deferred trigger is only a value, and sets. A variable that has held the total counts so for the rest of its call, as does all that a function returns beside it.
+**What is left.** A total that goes through the client, a table, a setting or a deferred trigger is only a value, and sets. All that a function returns beside the total counts as made of it. POINTS-4 and POINTS-5 refined the rest.

@@ -92,3 +92,22 @@ def partition_of_an_earlier_import_follows_once_it_has_the_advised_label(f):
                "CREATE OR REPLACE VIEW part AS SELECT id, y, a FROM readings WHERE y = 1 WITH CHECK OPTION", "ALTER TABLE readings ADD b int DEFAULT 8",
                "ALTER VIEW part RENAME TO first", ("TABLE first", "5|1|7|8"), "ALTER TABLE readings DROP b", ("TABLE first", "5|1|7"),
                "CREATE OR REPLACE VIEW first AS SELECT id, y, a + 1 AS a FROM readings", "ALTER TABLE readings ADD c int", ("SELECT * FROM first, seen", "5|1|8|5|1"))
+
+
+def write_after(f, *migrations):
+    depot = f.add("depot")
+    with postgres() as (url, theirs), connect(depot.port) as ours:
+        imported(f, depot, url, theirs, SCHEMA)
+        for sql in [*migrations, "INSERT INTO turned VALUES (7, 1, 1)", "INSERT INTO past.low VALUES (2, 2)", "UPDATE later SET mm = 3", "DELETE FROM turned"]:
+            f.require((got := outcome(ours, sql)) == (wanted := outcome(theirs, sql)), f"answer: {sql} gave {got}, not {wanted}")
+        f.expect((got := contents(ours, RELATIONS[1:])) == contents(theirs, RELATIONS[1:]), f"equal: {got}")
+
+
+@case("stuck", "POINTS-3")
+def triggers_name_their_partitions_after_the_table_is_renamed(f):
+    write_after(f, "ALTER TABLE readings RENAME year TO season", "ALTER TABLE readings RENAME TO gauges", "ALTER TABLE gauges SET SCHEMA past")
+
+
+@case("held", "POINTS-3")
+def triggers_name_their_partitions_after_a_column_is_renamed(f):
+    write_after(f, "ALTER TABLE readings RENAME year TO season")

@@ -61,6 +61,43 @@ def prepared_subtraction_through_a_function_is_refused_each_time(f):
     f.expect(states == {b"0A000"}, f"refused: it got {states}")
 
 
+@case("loss", "POINTS-4")
+def subtraction_through_the_argument_of_an_execute_counts(f):
+    take_five_twice(f, "PREPARE put(int) AS UPDATE stock SET qty = $1; EXECUTE put(on_hand(1) - 5)")
+
+
+@case("held", "POINTS-4")
+def count_beside_a_total_in_the_arguments_of_an_execute_sets(f):
+    take_five_twice(f, "PREPARE put(int, int) AS UPDATE stock SET qty = $1 WHERE qty = $2; EXECUTE put(60, on_hand(1))", wanted=60, may_refuse=False)
+
+
+def block(body):
+    return f"DO $$DECLARE r stock; n int; other int; list int[]; c refcursor; BEGIN SELECT * INTO r FROM stock; n := r.qty; {body}; END$$"
+
+
+@case("stuck", "POINTS-5")
+def count_in_a_record_that_held_the_total_sets(f):
+    take_five_twice(f, block("r.qty := 60; UPDATE stock SET qty = r.qty"), wanted=60, may_refuse=False)
+
+
+@case("stuck", "POINTS-5")
+def count_in_a_variable_that_held_the_total_sets(f):
+    take_five_twice(f, block("SELECT 60 INTO n; UPDATE stock SET qty = n"), wanted=60, may_refuse=False)
+
+
+@case("held", "POINTS-5")
+def total_that_outlasts_an_assignment_is_still_refused(f):
+    depot = f.add("depot")
+    depot.run(STOCK)
+    for steps in ["SELECT 0, n INTO n, other", "n := n + 0; other := n", "r.id := 2; other := r.qty", "list[1] := n; list[2] := 0; other := list[1]",
+                  "BEGIN n := 'none'; EXCEPTION WHEN others THEN other := n; END", "IF false THEN n := 0; END IF; other := n",
+                  "BEGIN SELECT 1, 'none' INTO r; EXCEPTION WHEN others THEN other := r.qty; END",
+                  "OPEN c FOR SELECT n; n := 0; FETCH c INTO other", "FOR other IN SELECT n FROM generate_series(1, 500) LOOP n := 0; END LOOP",
+                  "FOREACH other IN ARRAY ARRAY[n, n] LOOP n := 0; END LOOP", "other := n; n := 0"]:
+        state = depot.state(block(f"{steps}; UPDATE stock SET qty = other - 5"))
+        f.expect(state == "0A000", f"refused: {steps} gave {state}")
+
+
 HELPERS = [
     "CREATE TABLE counts (expected int, found int)",
     "CREATE FUNCTION second(a int, OUT r int, b int) LANGUAGE plpgsql AS 'BEGIN r := b; END'",
@@ -79,13 +116,14 @@ READS = ["SELECT qty INTO {new} FROM stock", "{new} := on_hand(1)", "{new} := fr
          "SELECT * INTO {new} FROM every()", "UPDATE stock SET id = 1 RETURNING qty INTO {new}", "EXECUTE 'SELECT qty FROM stock' INTO {new}",
          "FOR {new} IN SELECT qty FROM stock LOOP NULL; END LOOP",
          "DECLARE c CURSOR FOR SELECT qty FROM stock; BEGIN OPEN c; FETCH c INTO {new}; CLOSE c; END"]
-COUNTS = ["{new} := 60", "SELECT 60 INTO {new} FROM stock WHERE qty > 0", "SELECT qty, 60 INTO spare, {new} FROM stock", "{new} := same(60)",
+COUNTS = ["{new} := 60", "{new} := total; {new} := 60", "{new} := total; SELECT 60, {new} INTO {new}, spare",
+          "SELECT 60 INTO {new} FROM stock WHERE qty > 0", "SELECT qty, 60 INTO spare, {new} FROM stock", "{new} := same(60)",
           "DECLARE r stock; BEGIN SELECT * INTO r FROM stock; {new} := r.id + 59; END"]
 # Each takes `old` to `new` or into the column, and has the total in `total` close by.
 STEPS = ["{new} := {old} - 1", "{new} := same({old})", "SELECT total, {old} INTO spare, {new}", "EXECUTE 'SELECT $2' INTO {new} USING total, {old}",
          "DECLARE r record; BEGIN FOR r IN SELECT total AS a, {old} AS b LOOP {new} := r.b; END LOOP; END",
          "DECLARE r stock; BEGIN r.id := total; r.qty := {old}; {new} := r.qty; END", "DECLARE a int[] := ARRAY[{old}]; BEGIN {new} := a[1]; END",
-         "IF total > 0 THEN {new} := {old}; END IF", "{new} := second(0, {old})"]
+         "{new} := total; {new} := {old}", "SELECT 0, {old} INTO {old}, {new}", "IF total > 0 THEN {new} := {old}; END IF", "{new} := second(0, {old})"]
 WRITES = ["UPDATE stock SET qty = {old} WHERE total > 0 AND on_hand(1) > 0", "PERFORM put(total, {old})", "CALL put_in_sql(total, {old})",
           "INSERT INTO counts VALUES (total, {old})", "UPDATE shelf SET amount = {old}", "EXECUTE format('UPDATE stock SET qty = %s', {old})",
           "EXECUTE 'UPDATE stock SET qty = $2' USING total, {old}", "UPDATE stock SET qty = n FROM (SELECT {old} AS n) s",

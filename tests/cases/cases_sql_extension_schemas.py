@@ -1,5 +1,5 @@
 """An extension is in a schema of its own, which is not on the search path."""
-from rig import case
+from rig import case, expected_failure, listed
 from steps_photos import postgres
 from steps_queries import same_as_postgresql, session
 
@@ -142,3 +142,43 @@ def view_cannot_join_using_citext_that_is_off_the_path(f):
     session(f, "CREATE SCHEMA extensions", "CREATE EXTENSION citext SCHEMA extensions", "CREATE TABLE codes (c extensions.citext)",
             "INSERT INTO codes VALUES ('A'), ('a')", (view, "ERROR 0A000"), "SET search_path = public, extensions", view,
             "RESET search_path", "CREATE VIEW again AS TABLE pairs", ("TABLE again", "4"))
+
+
+def upsert_by_a_comparison(f, path):
+    upserts = ["INSERT INTO codes VALUES ('A', 1) ON CONFLICT (n) WHERE c = 'A' DO NOTHING", "INSERT INTO codes VALUES ('A', 2) ON CONFLICT (nullif(c, 'z')) DO NOTHING"]
+    same_as_postgresql(f, "CREATE SCHEMA extensions", "CREATE EXTENSION citext SCHEMA extensions", f"SET search_path = {path}",
+                       "CREATE TABLE codes (c extensions.citext, n int)", "CREATE UNIQUE INDEX ON codes (n) WHERE c = 'A'",
+                       "CREATE UNIQUE INDEX ON codes (nullif(c, 'z'))", *upserts * 2, "TABLE codes")
+
+
+@case("stuck", "POINTS-2")
+def upsert_finds_an_index_that_compares_citext_off_the_path(f):
+    upsert_by_a_comparison(f, "public")
+
+
+@case("held", "POINTS-2")
+def upsert_finds_an_index_that_compares_citext_on_the_path(f):
+    upsert_by_a_comparison(f, "public, extensions")
+
+
+def check_with_case(f, body):
+    depot = f.add("depot")
+    depot.run(["CREATE SCHEMA extensions", "CREATE EXTENSION citext SCHEMA extensions",
+               f"CREATE FUNCTION is_allowed(c extensions.citext) RETURNS bool IMMUTABLE LANGUAGE plpgsql {body}",
+               "CREATE TABLE codes (c extensions.citext CHECK (is_allowed(c)))"])
+    tablet = f.add("tablet", [depot], (1,))
+    f.sync()
+    tablet.rows("INSERT INTO codes VALUES ('A')")
+    f.sync()
+    f.expect(not (found := listed(depot)), f"unlisted: {found}")
+
+
+@expected_failure
+@case("wrong", "POINTS-6")
+def row_that_passes_a_functions_comparison_of_citext_off_the_path_is_not_listed(f):
+    check_with_case(f, "AS $$BEGIN RETURN c <> 'a'; END$$")
+
+
+@case("held", "POINTS-6")
+def row_that_passes_a_function_with_its_own_search_path_is_not_listed(f):
+    check_with_case(f, "SET search_path = public AS $$BEGIN RETURN c <> 'a'; END$$")

@@ -1,7 +1,7 @@
 //! Making the export's tables in PostgreSQL match the depot's.
 //!
 //! What the depot has altered or renamed is altered or renamed here too, so that it keeps the indexes, views and grants that
-//! somebody has given it.
+//! somebody has given it. A name that lasts keeps its own, though: reports must go on to the copy that a migration puts in its place.
 
 use anyhow::{Context, Result};
 use postgres::Transaction;
@@ -26,17 +26,16 @@ pub(crate) fn reshape<'t>(round: &mut Transaction, wanted: &'t [Table]) -> Resul
         }
     }
 
-    // A table that is new on the depot, as all are after a dump, takes over what is left under its name.
-    let same_oid = |table: &&Table| take(&mut outdated, |it| it.oid == table.oid);
-    let mut forerunners = Vec::from_iter(changed.iter().map(same_oid));
+    let same_name = |table: &&Table| take(&mut outdated, |it| it.sql_name() == table.sql_name());
+    let mut forerunners = Vec::from_iter(changed.iter().map(same_name));
     for (table, earlier) in changed.iter().zip(&mut forerunners) {
-        *earlier = earlier.or_else(|| take(&mut outdated, |it| it.sql_name() == table.sql_name()));
+        *earlier = earlier.or_else(|| take(&mut outdated, |it| it.oid == table.oid));
     }
     for table in outdated {
         round.batch_execute(&format!("DROP TABLE {}", table.sql_name()))?;
     }
 
-    // Tables can swap names, so each gives its own up before any takes a new one.
+    // The new name may be a key's, and the old one may be taken in the new schema.
     let mut steps = Vec::new();
     for (table, earlier) in changed.iter().zip(forerunners) {
         let moved = earlier.filter(|it| it.sql_name() != table.sql_name());
@@ -139,8 +138,8 @@ fn changes_of_columns(earlier: Option<&Table>, table: &Table) -> Vec<String> {
     let mut unmatched = Vec::from_iter(earlier.into_iter().flat_map(Table::definitions));
     let is_same_table = earlier.is_some_and(|it| it.oid == table.oid);
     let mut pairs = Vec::from_iter(table.definitions().map(|new| (None, new)));
-    // As with tables, a column goes first by its number on the depot, and then by its name.
-    for by_number in [true, false] {
+    // As with tables, a column goes first by its name, and then by its number on the depot.
+    for by_number in [false, true] {
         for (old, new) in pairs.iter_mut().filter(|(old, _)| old.is_none()) {
             let place = unmatched.iter().position(|it| {
                 let is_same = match by_number {
@@ -161,7 +160,7 @@ fn changes_of_columns(earlier: Option<&Table>, table: &Table) -> Vec<String> {
         match old {
             None => last_actions.push(format!("ADD {name} {}", new.data_type)),
             Some(old) if old.name == new.name => {}
-            // Columns can swap names too.
+            // Its new name may be free only after another's rename.
             Some(old) => {
                 let old = escape_identifier(old.name);
                 actions.push(format!("RENAME {old} TO siding_export_column_{place}"));

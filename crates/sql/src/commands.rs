@@ -250,9 +250,17 @@ impl Runner {
                 },
             )
         };
-        let values = given.iter().zip(types).map(|pair| Ok(evaluate(pair)?.0));
+        let (totals, mut totals_in_arguments) = (&self.session.totals, Vec::new());
+        let values = given.iter().zip(types).map(|pair| {
+            let (value, _) = evaluate(pair)?;
+            totals_in_arguments.push(totals.latest());
+            Ok(value)
+        });
         let values = values.collect();
         self.session.secrets.borrow_mut().execute_prepared();
+        if totals_in_arguments.iter().any(|it| !it.is_empty()) {
+            totals.execute(Default::default(), totals_in_arguments);
+        }
         values
     }
 

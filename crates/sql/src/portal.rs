@@ -362,7 +362,7 @@ impl Runner {
         let (mut rows, mut count, mut budget) = (Vec::new(), 0u64, Budget::new(self));
         let mut cursor = portal.cursor(self)?;
         if let Some(plan) = &cursor.declared {
-            self.session.totals.note_plan(plan);
+            self.session.totals.note_fetch(plan);
             self.trace_plan(plan)?;
         }
         self.session.secrets.borrow_mut().produce(cursor.secrecy);

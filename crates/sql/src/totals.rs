@@ -24,18 +24,22 @@ pub struct Totals(RefCell<Call>);
 #[derive(Default)]
 struct Call {
     variables: Variables,
+    /// What the variables held earlier. An open cursor may have been given that.
+    overwritten: Variables,
     returned: Columns,
     statement: Statement,
 }
 
-/// Each slot that has been given a total, with the field if only that has, and the total's column. None is ever cleared.
-#[derive(Default)]
+/// Each slot that has been given a total, with the field if only that has, and the total's column.
+#[derive(Clone, Default)]
 pub struct Variables(BTreeSet<(usize, Option<usize>, Oid)>);
 
 /// A statement of the client's or of PL/pgSQL, which may run several plans.
 #[derive(Default)]
 struct Statement {
     latest_plan: Option<Rc<Prepared>>,
+    /// The variables as that plan was given them.
+    parameters: Variables,
     /// What each function that it has called has returned.
     results: BTreeMap<Oid, Columns>,
     /// Set for an EXECUTE: its text, and what it has after USING.
@@ -60,7 +64,7 @@ impl Variables {
 impl Call {
     fn columns_in(&self, recipe: &Recipe) -> Columns {
         let mut columns = recipe.totals.clone();
-        let mut variables = &self.variables;
+        let mut variables = &self.statement.parameters;
         if let Some((text, parameters)) = &self.statement.dynamic {
             columns.extend(text);
             variables = parameters;
@@ -96,7 +100,16 @@ impl Totals {
 
     /// To be called when `plan` starts.
     pub fn note_plan(&self, plan: &Rc<Prepared>) {
-        self.0.borrow_mut().statement.latest_plan = Some(Rc::clone(plan));
+        let call = &mut *self.0.borrow_mut();
+        call.statement.latest_plan = Some(Rc::clone(plan));
+        call.statement.parameters.clone_from(&call.variables);
+    }
+
+    /// To be called when a cursor's `plan` goes on.
+    pub fn note_fetch(&self, plan: &Rc<Prepared>) {
+        self.note_plan(plan);
+        let call = &mut *self.0.borrow_mut();
+        call.statement.parameters.0.extend(&call.overwritten.0);
     }
 
     /// Whether what the running plan assigns to `column` may be made of that column's total.
@@ -169,9 +182,20 @@ impl Totals {
 
     /// Takes in that a variable, or one field of it, gets one column of the latest plan's result, or else all.
     pub fn assign(&self, slot: usize, field: Option<usize>, output: Option<usize>) {
-        let mut call = self.0.borrow_mut();
+        let call = &mut *self.0.borrow_mut();
         let columns = call.latest(output);
+        let is_replaced = |it: &(usize, _, _)| it.0 == slot && (field.is_none() || it.1 == field);
+        let replaced = call.variables.0.extract_if(.., is_replaced);
+        call.overwritten.0.extend(replaced);
         call.variables.add(slot, field, columns);
+    }
+
+    /// Runs an assignment to a part of a variable, whose other parts keep what they had.
+    pub fn keeping_variables<T>(&self, assign: impl FnOnce() -> T) -> T {
+        let earlier = self.0.borrow().variables.clone();
+        let outcome = assign();
+        self.0.borrow_mut().variables.0.extend(earlier.0);
+        outcome
     }
 
     /// Takes in that the running function returns the latest plan's result, and these variables.

@@ -82,10 +82,13 @@ impl Binder<'_> {
             return Ok(bound);
         }
         // Two arrays have the operators of all arrays, which go by the type.
-        if bound.ty.base().is(&Type::CITEXT) {
-            self.host.note_citext_as_text(written);
+        if !bound.ty.base().is(&Type::CITEXT) {
+            return Ok(bound);
         }
-        self.citext_as_text(bound)
+        self.host.note_citext_as_text(written);
+        // The very cast that an index has written out, so that the same words find that index.
+        let text = Type::TEXT.with_collation(bound.ty.collation());
+        bound.coerce(&text, Coercion::Explicit, self)
     }
 
     /// For the columns of USING.

@@ -104,11 +104,8 @@ impl Frame<'_> {
             .as_ref()
             .map(|_| self.field(target))
             .transpose()?;
-        let session = &self.runner.session;
-        session.secrets.borrow_mut().assign(slot);
-        session
-            .totals
-            .assign(slot, field.as_ref().map(|(position, _)| *position), output);
+        let position = field.as_ref().map(|(position, _)| *position);
+        self.runner.session.secrets.borrow_mut().assign(slot);
         let value = with_fields(self.runner, value, &ty)?;
         if let Some((position, wanted)) = field {
             let value = convert(self.runner, value, &ty, &wanted)?;
@@ -153,6 +150,7 @@ impl Frame<'_> {
             self.runner.hold(&value, LARGE_VARIABLE_BYTES)?;
             self.values[slot] = value;
         }
+        self.runner.session.totals.assign(slot, position, output);
         Ok(())
     }
 
@@ -196,7 +194,9 @@ impl Frame<'_> {
             whole = whole.field(field)?;
         }
         let ty = whole.ty.clone();
-        self.assign(&target, (self.replaced(whole, path, value)?, ty))
+        let (value, runner) = (self.replaced(whole, path, value)?, self.runner);
+        let assign = || self.assign(&target, (value, ty));
+        runner.session.totals.keeping_variables(assign)
     }
 
     /// A value with the part at the end of a path replaced.

@@ -21,6 +21,8 @@ pub struct Partitions(RefCell<BTreeMap<Oid, Rc<[Partition]>>>);
 struct Partition {
     view: Arc<View>,
     bounds: ast::Expr,
+    /// What the bounds call the table.
+    label: Option<String>,
     plan: PlanCache,
 }
 
@@ -36,15 +38,17 @@ impl Runner {
         let Some(row) = row.as_record() else {
             return Ok(None);
         };
-        let table_name = row.ty.user_name().map(|it| it.name.clone());
         let types = Vec::from_iter(row.fields().iter().map(|it| it.ty.clone()));
         let variable = |(index, field): (usize, &siding_values::Field)| Variable {
-            label: table_name.clone(),
+            label: None,
             name: field.name.to_string(),
             index,
         };
-        let variables = Vec::from_iter(row.fields().iter().enumerate().map(variable));
+        let mut variables = Vec::from_iter(row.fields().iter().enumerate().map(variable));
         for partition in self.innermost_partitions(table).iter() {
+            for variable in &mut variables {
+                variable.label.clone_from(&partition.label);
+            }
             let inputs = Inputs {
                 variables: &variables,
                 used: Some(&partition.view.query.depends_on),
@@ -66,6 +70,7 @@ impl Runner {
                 && !catalog.was_partitioned(view.oid);
             Some(Partition {
                 bounds: is_innermost.then(|| view.filter())??,
+                label: view.name_of_rows(),
                 view: Arc::clone(view),
                 plan: PlanCache::default(),
             })

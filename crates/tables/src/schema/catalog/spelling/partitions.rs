@@ -120,6 +120,17 @@ impl View {
         let has_own_names = select.targets.iter().map(column_of).eq(names);
         select.filter.filter(|_| has_own_names)
     }
+
+    /// What such a query calls its table's rows. After a rename of the table, that is its old name.
+    pub fn name_of_rows(&self) -> Option<String> {
+        match plain_select(&self.query.sql)?.from.pop()? {
+            FromItem::Table {
+                alias: Some(it), ..
+            } => Some(it.name),
+            FromItem::Table { name, .. } => Some(name.name),
+            _ => None,
+        }
+    }
 }
 
 impl Mention {
