@@ -1,6 +1,7 @@
 """Judges a record of crossed.py, and reads nothing else. No commit is lost in that run, so every committed value must be accounted for."""
 import json
 from collections import Counter, defaultdict
+from itertools import pairwise
 
 import crossed_policies
 from crossed_load import LATE, PARENTS, TABLES
@@ -38,6 +39,7 @@ class Checker:
         self.guards()
         self.agreement()
         crossed_policies.check(self)
+        self.reassignments()
         for node in self.nodes:
             self.snapshots(node)
         if "depot1" in self.finals:
@@ -101,6 +103,14 @@ class Checker:
             self.figures["looks at a private copy"] += 1
             if e["rows"]:
                 self.broke("D60", f"{e['node']} has rows of a private copy")
+
+    def reassignments(self):
+        """A tablet that is given other scopes shows the old ones or the new, and never none."""
+        for before, s in pairwise(s for s in self.of["snapshot"] if s["node"] == "roamer"):
+            if s["scopes"] != before["scopes"]:
+                self.figures["changes of the roamer's scopes"] += 1
+                if s["scopes"] == [-1]:
+                    self.broke("D111", f"roamer at {s['t0']:.2f} shows no scope, and showed {before['scopes']} before")
 
     def snapshots(self, node):
         receipts, rows, life, scopes = set(), {}, 0, None
