@@ -93,7 +93,7 @@ class Run(regional.Run):
     def wipe_when_safe(self, tablet, rng):
         """At first the depot is cut off from the others, and has the only other copy of the tablet's last work."""
         with self.restoring, self.spared(self.nodes[VICTIM]) as depot:
-            if self.is_over.is_set() or not rig.until(lambda: all(node.usable() for node in (self.nodes[OFFICE], depot, tablet)), 10):
+            if self.is_over.is_set() or not rig.until(lambda: all(rig.answer(node, "SELECT 1") == [("1",)] for node in (self.nodes[OFFICE], depot, tablet)), 10):
                 return
             papers = {node: self.papers(node) for node in ([tablet] if self.latest_backup else [tablet, depot])}
             backbone = [link for link in self.links_of(depot) if all(self.nodes[name].role != "tablet" for name in self.links[link])]
