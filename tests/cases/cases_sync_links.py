@@ -110,12 +110,13 @@ def reached_depot_is_false_for_ever(f):
     depot.rows(f"SELECT siding.set_scopes('tablet', ARRAY['{2 if CONTROL else 3}'])")
     f.sync(hub)
     tablet.heal(Profile(1, 20, 0))
-    f.require(until(lambda: answer(tablet, "SELECT count(*) FROM defects") == [("0",)], 60), "set-up: the tablet did not hand its scope over")
+    f.require(until(lambda: hub.one("SELECT count(*) FROM defects") == 20_000, 60), "set-up: the tablet did not hand its work over")
     tablet.stop()
     tablet.links = {"depot": fleet.Link(f.emu, depot.sync_port, LAN)}
     tablet.start()
     f.sync()
     f.require(depot.one("SELECT count(*) FROM defects") == 20_000, "set-up: the depot lacks the rows")
+    f.require(until(lambda: answer(tablet, "SELECT count(*) FROM defects") == [("0",)], 60), "set-up: the tablet has kept its old scope")
     comes_to(f, "reached_depot", tablet, "SELECT siding.reached_depot()", [("t",)], 20)
 
 

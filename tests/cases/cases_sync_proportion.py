@@ -1,5 +1,5 @@
 """What crosses the link is in proportion to the difference."""
-from rig import Profile, case, expected_failure
+from rig import Profile, case, expected_failure, until
 
 
 SCOPED = "SELECT siding.set_scope_column('t', 'region')"
@@ -39,6 +39,8 @@ def reassign(f, change):
     before = link.stats()["up_offered"]
     tablet.heal()
     f.require(f.sync() and tablet.one("SELECT count(*) FROM t") == 0, "set-up: the tablet has not changed its scope")
+    # The old scope goes out of sight first, and is handed over afterwards.
+    until(lambda: link.stats()["up_offered"] - before >= 200_000, 20)
     sent = link.stats()["up_offered"] - before
     f.expect(sent < 200_000, f"in-proportion: a tablet that wrote nothing uploaded {sent} bytes")
 
