@@ -77,3 +77,16 @@ It now also counts a depot that it meets. One that it neither knows nor meets st
 The simulation passed 290 seeds with each node's level drawn at random. In 210 of them, 156 nodes were still too old at the end, and all had delivered.
 
 The samples do not pin the cells that a store announces as it merges, such as forwarded writes, or the handshake. Only runs against 0.6.0's own binary can show those.
+
+## An independent check
+
+A model-run check posed as the next release, and found nothing that it could not add by itself. A node that was too old delivered late writes to a table
+that had got scopes, to a dropped table and to deleted or moved rows, also through a regional depot of either release. `siding.is_safe()` became true behind an old regional or full depot,
+and both could be revoked without `force`. Unknown system tables and cells were only read about, since the pose writes none.
+
+- A full depot that owns the schema and is too old cannot hand it over, and does not hear of `siding.take_schema()`. It went on changing the schema, and the fork merged.
+  The next release had better take the schema as it enables a feature, or refuse while the owner is too old.
+- A roll call for a first move waits for a tablet that is too old until that is upgraded, although it delivers.
+
+The upgrade of a depot with 2M rows of six columns and two indexes took 13 s in one run on a busy machine, of which the pass over the rows was 1.5 s.
+In proportion, 40M rows take four or five minutes, and that pass 30 s.

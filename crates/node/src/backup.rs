@@ -36,7 +36,7 @@ pub fn answer(
         let saved = siding_backup::save(store, &name, contents, answer, values, progress)?;
         // Authors let go of an attachment on the word of a backup, so one into a pipe does not count.
         if answer.keep()? && is_backup {
-            let has_blob = |id| !saved.lacking.contains(&id);
+            let has_blob = |id| saved.has_blob(id);
             // A full disk is no reason to fail a backup. The authors only keep their copies longer.
             if let Err(error) = siding_net::note_backed_up(store, &saved.snapshot, &has_blob) {
                 tracing::warn!(%error, hint = "check the disk", "could not record which attachments are backed up");

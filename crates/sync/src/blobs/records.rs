@@ -279,6 +279,13 @@ pub fn note_backed_up(
             has_any = true;
         }
     }
+    // No event tells of a delete, so a backup also takes the rowless files that have no such record yet.
+    for id in list(saved, STORED)? {
+        if !saved.refers_to(&id)? && has_blob(id) {
+            writes.put(key(ROWLESS_BACKUP, id), &());
+            has_any = true;
+        }
+    }
     for blob in saved.blobs(None) {
         let (id, is_attachment) = blob?;
         if is_attachment
