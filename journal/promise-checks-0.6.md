@@ -1,8 +1,8 @@
 # Checking the promises of 0.6.0
 
 A model that wrote none of the code listed what 0.6.0 promises, and added D111 to D119 to [the list](../docs/promises.md). All runs
-are of 7b0b442d, so they lack the fixes that came after it. Each seed was run once. Four fleets shared four cores, and the load
-of the 32-core machine was 200 to 300 whenever it was read during the runs.
+are of 7b0b442d, so they lack the fixes that came after it. Each seed was run once. Up to four fleets shared four cores, and the load
+of the 32-core machine was 80 to 300.
 
 ## What is new in the checks
 
