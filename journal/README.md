@@ -124,9 +124,10 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Converting the data of 0.1.0](converting-format-2.md)
 - [What earlier releases left wrong](earlier-releases.md)
 - [The simulation](simulation.md)
-- [Fault runs](fault-runs.md)
-- [The promise checks](promise-checks.md), and [those of 0.3.0](promise-checks-0.3.md)
-- [A second reading of the tests that changed for 0.4.0](second-reading.md)
+- [Fault runs](fault-runs.md), and [those of 0.6.0](fault-runs-0.6.md)
+- [The promise checks](promise-checks.md), [those of 0.3.0](promise-checks-0.3.md) and [those of 0.6.0](promise-checks-0.6.md)
+- [A second reading of the tests that changed for 0.4.0](second-reading.md), and [for 0.6.0](second-reading-0.6.md)
+- [Which limits stand](limits-that-stand.md)
 - [What the bug pages had left](remainders.md), and [the evidence for the open bugs](open-reports.md)
 - [What became of each known bug and limit of 0.4.0](account.md)
 - [Putting the checks of the promises into CI](stricter-checks.md)

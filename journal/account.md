@@ -1,21 +1,21 @@
 # What became of each known bug and limit of 0.4.0
 
 A model-run review of `c5757dc3` listed its known bugs, the limits that stood in for fixes (LIMIT), the checks that had been loosened (CHECK), and the promises that it found weaker than the brief or unsafe by default.
-This page gives each row of those lists one verdict. The verdicts are model-labelled, from the journal, the tests' marks and the reports of those who made the fixes. Bugs that were found later are in [bugs/](bugs), and the open ones in [the README](../README.md#known-issues).
+This page gives each row of those lists one verdict, as of 0.6.0. The verdicts are model-labelled, from the journal, the tests' marks and the reports of those who made the fixes. Bugs that were found later are in [bugs/](bugs), and the open ones in [the known issues](../docs/known-issues.md).
 
 A row that is partly fixed stands under the verdict of what is left. Most numbers mean what an earlier fix had left of that bug, so one number can have several rows. The lists overlap, so the counts are of rows and not of bugs.
 The promises' ids are the review's, and not those of docs/promises.md. `--case` is an option of `scripts/cases`.
 
-| verdict | known bugs | limits | checks | promises | all |
-| --- | --- | --- | --- | --- | --- |
-| [Fixed](#fixed) | 28 | 4 | 5 | 0 | 37 |
-| [Tried and not reproduced](#tried-and-not-reproduced) | 11 | 0 | 0 | 0 | 11 |
-| [Shown to have no fix](#shown-to-have-no-fix) | 9 | 5 | 0 | 3 | 17 |
-| [No bug](#no-bug) | 2 | 1 | 0 | 10 | 13 |
-| [Open, with an expected failure](#open-with-an-expected-failure) | 33 | 14 | 1 | 9 | 57 |
-| [Open, no test](#open-no-test) | 39 | 5 | 18 | 34 | 96 |
-| [Not tried](#not-tried) | 33 | 1 | 1 | 1 | 36 |
-| All | 155 | 30 | 25 | 57 | 267 |
+| verdict | rows |
+| --- | --- |
+| [Fixed](#fixed) | 58 |
+| [Tried and not reproduced](#tried-and-not-reproduced) | 12 |
+| [Shown to have no fix](#shown-to-have-no-fix) | 29 |
+| [No bug](#no-bug) | 19 |
+| [Open, with an expected failure](#open-with-an-expected-failure) | 35 |
+| [Open, no test](#open-no-test) | 68 |
+| [Not tried](#not-tried) | 32 |
+| All | 253 |
 
 ## Fixed
 
@@ -58,6 +58,27 @@ The promises' ids are the review's, and not those of docs/promises.md. `--case` 
 | CHECK-5 | check | No lost depot had written a moving row | The fault run keeps its narrowing. `cases_promises_lost_depot.py` covers what that leaves out: 25 seeds were clean, 3 needed a release |
 | CHECK-20 | check | The recorders were not in CI | `cases_promises_recorded.py` runs each for 20 s |
 | CHECK-25 | check | The history, feed and quorum were not in CI's seed | Seed 30 has them |
+| SCHEMA-7 | loss | A cascade takes a twin's child from before 0.4.0 | The cascade spares and lists it: [earlier-releases](earlier-releases.md) |
+| PROM-310 | wrong answer | A moved row's replaced urgent value is listed | `late_parcel_lists_a_replaced_value_of_a_moved_row` |
+| SYNC-600 | wrong answer | An urgent update that a delete saw is listed | [own-records](own-records.md) |
+| KNOWN-6, PROM-70 | wrong answer | A seen or beaten update of a collected row is listed | [own-records](own-records.md) |
+| SCHEMA-302 | wrong answer | An old index keeps a function's old body after a fork | [earlier-releases](earlier-releases.md) |
+| LEFT-11 | wrong answer | Other lexemes than PostgreSQL's | `rare_words_have_postgresqls_lexemes` |
+| DEFAULT-1, SEC-300 | hole | Scoped values are copied to every tablet | A tablet's copy stays in its scope or is refused: [private-copies](private-copies.md). Copies through a client cannot be traced |
+| LIMIT-3 | limit | The history drops entries, and undo lacks large values | [custody-follows-the-file](custody-follows-the-file.md) |
+| LIMIT-4 | limit | A trigger copies scoped values to all | [private-copies](private-copies.md) |
+| LIMIT-17 | limit | Replaced values are listed as lost | As PROM-310, KNOWN-6 and PROM-320 |
+| LIMIT-22 | limit | Gaps beside merge policies | A table can no longer be given both a sum and `set_aside` |
+| LIMIT-24 | limit | `reached_depot()` rests on one depot | [letting-go-of-a-copy](letting-go-of-a-copy.md) |
+| S23 | default | Old tables and triggers were not guarded | As LIMIT-4 |
+| PROM-14 | loss | A moved late row is lost with its only depot | [letting-go-of-a-copy](letting-go-of-a-copy.md) |
+| PROM-320, SYNC-321 | wrong answer | A value that a collected delete saw is listed | [PROM-320](bugs/prom-320-a-collected-delete-forgets-two-kinds-of-copy.md) |
+| LIMIT-1 | limit | A drop erases what an unnoticed copy missed | [removed-rows](removed-rows.md) |
+| LIMIT-9 | limit | A restore to before a scope rule loses rows | As PROM-14 |
+| LIMIT-12 | limit | A restored node's edits of newly scoped rows are only listed | [claims](claims.md), which has what stays listed |
+| C7 | weaker | A restore across a scoping move loses rows | As PROM-14 |
+| UPGRADE-21 | wrong answer | Queries pass over a doubly unreadable definition | It is refused now: [UPGRADE-21](bugs/upgrade-21-queries-left-out-an-unreadable-column.md) |
+| PHOTO-6 | wrong answer | A backup overlooks a file that was deleted just before a crash | By reading only: [PHOTO-6](bugs/photo-6-backup-replaces-the-last-copy.md) |
 
 ## Tried and not reproduced
 
@@ -76,6 +97,7 @@ That is no proof of absence.
 | PROM-221 | unexplained | A depot merged nothing for five minutes | The seed passed five times, and a possible cause is fixed: [PROM-221](bugs/prom-221-a-depot-merged-nothing-for-five-minutes.md) |
 | LEFT-37 | unexplained | `wait_for_sync` stayed false under a tiny quota | Tried once |
 | KNOWN-4, 13 | unexplained | A slow fleet, and a tablet that was never ready | `seventy_five_tablets_start_at_once` for 13. Only later fault runs for 4, whose logs are lost |
+| LEFT-3 | loss | A live set spreads a loss that another bug caused | Only with rows that a test removes by hand, and not in 624 random salvages |
 
 A lead outside those lists, that a depot's urgent transactions never pass its backlog, was tried in four ways and not reproduced.
 
@@ -86,7 +108,6 @@ Each rests on an argument, most often that two histories leave a node the same b
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
 | STRICT-11 | loss | An unconfirmed strict commit is dropped | Beaten values are fixed. No peer can know when to warn after a snapshot: [STRICT-11](bugs/strict-11-unconfirmed-commit-is-dropped.md) |
-| LEFT-4 | loss | Two losses were never listed | Local rows are fixed (`--case LEFT-4`). 0.3.0 did not record what an update saw: [LEFT-4](bugs/left-4-lost-local-rows-were-not-listed.md) |
 | STRICT-2, 10, SCHEMA-94 | wrong answer | Serial keys repeat after a restore | They are listed: [STRICT-10](bugs/strict-10-restored-tablet-repeats-a-week.md) |
 | SCHEMA-71 | wrong answer | A tablet's cascade leaves a listed orphan | [SCHEMA-71](bugs/schema-71-tablet-cascade-spares-older-children.md) |
 | DEFAULT-2 | hole | An old dump has no scopes | [DEFAULT-2](bugs/default-2-a-restored-dump-has-no-scopes.md) |
@@ -101,6 +122,20 @@ Each rests on an argument, most often that two histories leave a node the same b
 | LIMIT-27 | limit | A restored node repeats serial values | As STRICT-10 |
 | B14, C15 | weaker | A lost half blocks, and a release or salvage shows parts | As LIMIT-23. The rest of the transaction exists nowhere |
 | C75 | weaker | A lost large value reads `XX001` | As SYNC-42 |
+| SCHEMA-1, 28, 50, 76 | loss | A write that a copy missed is erased unlisted | Drops are fixed: [removed-rows](removed-rows.md). A delete after an earlier transaction's export (28) is a limit in [Guarantees](../docs/guarantees.md) |
+| PROM-3 | loss | `reached_depot()` stays true of a restored depot | `is_safe()` removes the harm: [letting-go-of-a-copy](letting-go-of-a-copy.md) |
+| STORE-23, 162, 163 | wrong answer | A salvage revives a deleted row | `row_whose_only_delete_is_lost_reaches_a_new_tablet`; [Guarantees](../docs/guarantees.md) |
+| SYNC-42, PROM-100 | loss | An attachment is lost with all its copies | PROM-100 is fixed: [custody-follows-the-file](custody-follows-the-file.md). Losing both copies is a limit in [Guarantees](../docs/guarantees.md) |
+| SYNC-63 | wrong answer | A child stays in its old parent's scope | Its case is fixed. A parent in a scope that the child never visited is a limit in [Guarantees](../docs/guarantees.md) |
+| PROM-18 | wrong answer | A row that 0.3.0 showed in part stays so | 0.3.0 did not record enough: [Upgrading](../docs/upgrading.md) |
+| LIMIT-2 | limit | So does a delete after an export | As SCHEMA-28 |
+| LIMIT-15 | limit | A salvage revives a deleted row | As STORE-23 |
+| C10 | weaker | Damage leaves parts, and revives rows | As LIMIT-15 |
+| C56, C57 | weaker | Unnoticed copies lose writes | As SCHEMA-28 |
+| O20, O41 | default | `reached_depot()` is true of one copy, or a restored one | As PROM-3 |
+| STORE-11 | wrong answer | A salvage shows the readable part of a transaction | The rest of the transaction exists nowhere, and the part is evidence too. It is listed: [STORE-11](bugs/store-11-losses-are-listed.md) |
+| SCHEMA-5, 60, 72, 100, PROM-72 | wrong answer | A drop lists writes that were not lost | A node cannot know whether a row was copied: [Guarantees](../docs/guarantees.md) |
+| KNOWN-9, STORE-80 | wrong answer | A stale node lists an overwritten update until a repair | [KNOWN-9](bugs/known-9-listed-update-without-bytes.md); [Guarantees](../docs/guarantees.md) |
 
 ## No bug
 
@@ -121,26 +156,19 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 | O26 | default | Counters lose increments unless advice is applied | The brief asks for last-writer-wins, and for every row to replicate |
 | O32 | default | A wrong clock picks the winner | As LIMIT-26 |
 | O38 | default | A shut-out node still commits | The brief promises local durability, and refusal only in strict mode |
+| STRICT-130 | wrong answer | A sequence gives a value that is in use | PostgreSQL does not skip a client's own keys either: `--case STRICT-130` |
+| SQL-145, 171, 173 | wrong answer | A row that changes under a query is treated otherwise than in PostgreSQL | 171 is fixed. In the others PostgreSQL's answer fits no order of the transactions |
+| Q10 | default | READ COMMITTED can choose other rows | As SQL-145 |
+| Q28 | default | `GROUP BY` a duplicated key | PostgreSQL has no answer: `--case Q28` |
+| Q34 | default | Collations are dropped | PostgreSQL has no answer: `--case Q34` |
+| O19 | default | Keys repeat without `OWNED BY` | As STRICT-130 |
 
 ## Open, with an expected failure
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
-| SCHEMA-1, 28, 50, 76 | loss | A write that a copy missed is erased unlisted | 76 is fixed. 1 and 50 leave one entry, with the values only in the history. 28: `delete_lists_what_came_after_an_earlier_transactions_export`; [SCHEMA-28](bugs/schema-28-copy-and-delete-destroyed-merged-rows.md) argues that it has no fix |
-| SCHEMA-7 | loss | A cascade takes a twin's child from before 0.4.0 | `cascade_takes_a_child_that_0_3_0_wrote_in_sight_of_twins`, by hand |
-| PROM-3 | loss | `reached_depot()` stays true of a restored depot | `reached_depot_stays_true_while_a_restored_depot_is_out_of_reach`, which by [PROM-3](bugs/prom-3-reached-depot-wrongly-true.md) has no fix. It is fixed for a depot that has shed a scope and taken it on again |
-| STORE-23, 162, 163 | wrong answer | A salvage revives a deleted row | `row_whose_only_delete_is_lost_reaches_a_new_tablet`; [LIMIT-15](bugs/limit-15-a-salvage-revived-a-deleted-row.md) argues that it has no fix |
-| SYNC-42, PROM-100 | loss | An attachment is lost with all its copies | `--case SYNC-42`, `--case PROM-100`. The loss is listed. [SYNC-42](bugs/sync-42-both-keepers-lost.md) has no fix once no node has the bytes. None was tried for [PROM-100](bugs/prom-100-attachment-freed-before-the-log-was-cut.md) |
 | LEFT-6 | wrong answer | A row that is settled twice, or a collected one of 0.1.0, comes back | Fixed for moves from 0.5.0 on (`late_move_revives_a_collected_row_of_0_1_0`, by hand). Settling twice was tried in four ways and did not show it |
 | LEFT-7 | wrong answer | A restored node answers from old data | Fixed after `siding restore`. `tablet_that_is_put_back_by_hand_answers_offline`; [REGION-4](bugs/region-4-new-and-restored-nodes-answered-too-early.md) argues that this has no fix |
-| SYNC-63 | wrong answer | A child stays in its old parent's scope | `child_stays_with_a_collected_parent_after_a_second_rule`; [SYNC-63](bugs/sync-63-child-scoped-by-its-old-parent.md) argues that it has no safe fix |
-| PROM-310 | wrong answer | A moved row's replaced urgent value is listed | `late_parcel_lists_a_replaced_value_of_a_moved_row`, by hand |
-| SYNC-600 | wrong answer | An urgent update that a delete saw is listed | `restored_depot_lists_an_urgent_value_that_it_deleted`, by hand |
-| KNOWN-6, PROM-70 | wrong answer | A seen or beaten update of a collected row is listed | `restored_depot_lists_a_settled_value_that_it_deleted`, `restored_depot_lists_a_beaten_update_as_late` |
-| SCHEMA-302 | wrong answer | An old index keeps a function's old body after a fork | `index_of_0_3_0_keeps_a_body_that_a_fork_has_replaced`, by hand |
-| PROM-18 | wrong answer | A row that 0.3.0 showed in part stays so | `row_that_0_3_0_showed_in_part_stays_so_after_an_update`, by hand |
-| LEFT-11 | wrong answer | Other lexemes than PostgreSQL's | `rare_words_have_postgresqls_lexemes` |
-| DEFAULT-1, SEC-300 | hole | Scoped values are copied to every tablet | Fixed on depots, but for copies through a client. Tablets: `--case LIMIT-4` |
 | SEC-19, 41 | hole | A latecomer deletes rows that 0.3.0 scoped | `a_latecomer_cannot_delete_rows_that_0_3_0_scoped_through_a_mates_first_copy`. 41 has none of its own |
 | SEC-5 | hole | A thief makes fingerprints differ | `two_signed_cells_for_one_place_leave_no_difference` |
 | SYNC-500 | stall | A half holds a crew's work from other depots | `half_holds_a_crews_unrelated_work_from_the_head_office` |
@@ -159,42 +187,28 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 | PHOTO-22 | promise | A moved row's old large values stay | `removed_photograph_of_a_moved_row_is_never_freed` |
 | GROWTH-4 | cost | A table adds 8 kB to a first sync | `a_table_adds_little_to_a_first_sync` |
 | SYNC-290 | cost | A move writes heads for each scope visited | `a_move_writes_no_more_heads_for_the_scopes_that_the_row_has_visited` |
-| LIMIT-2 | limit | So does a delete after an export | As SCHEMA-28 |
-| LIMIT-3 | limit | The history drops entries, and undo lacks large values | The disk and the clock are fixed, as LEFT-1. Undelivered photographs: `--case CORE-130` |
-| LIMIT-4 | limit | A trigger copies scoped values to all | Fixed on depots, and for most inserts on tablets. `tablets_update_of_a_shared_row_keeps_values_in_their_scope`, `tablets_copy_into_a_table_that_others_refer_to_stays_private` |
 | LIMIT-5 | limit | Moves stall with no full depot in reach | As LEFT-17 and SYNC-902. PROM-503 is fixed |
 | LIMIT-7 | limit | A restored depot needs a release | As SYNC-18. PROM-101 has no fix |
 | LIMIT-8 | limit | A restored node serves old data | As LEFT-7 |
 | LIMIT-10 | limit | A half stops a crew between depots | As SYNC-500 |
-| LIMIT-15 | limit | A salvage revives a deleted row | As STORE-23 |
-| LIMIT-17 | limit | Replaced values are listed as lost | As PROM-310 and KNOWN-6, and PROM-320 |
-| LIMIT-22 | limit | Gaps beside merge policies | Three of four are fixed. `additions_to_a_row_that_is_set_aside_do_not_count` |
-| LIMIT-24 | limit | `reached_depot()` rests on one depot | As PROM-3 |
 | LIMIT-25 | limit | Revoked or distrusted work is held | As STRICT-100 |
 | LIMIT-28 | limit | Damage loses sole copies, and locks a tablet out | As STORE-6. The loss is listed |
 | LIMIT-29 | limit | What a stolen tablet can do | As SEC-19. SEC-43 and 45 have no test |
 | CHECK-2 | check | The check of work that passes a half was narrowed | Both narrowings are undone. 9 of 3,000 seeds then fail by a needless wait: `a_row_that_was_shared_long_ago_holds_nobody_back` (SYNC-500) |
 | B4, C20 | weaker | Moves hold batches, and fail regional reads | As LEFT-17 |
 | B8 | weaker | Some commits wait for a merge | As STRESS-3. The waits of large commits and DDL have no expected failure |
-| C10 | weaker | Damage leaves parts, and revives rows | As LIMIT-15 |
-| C56, C57 | weaker | Unnoticed copies lose writes | As SCHEMA-28 |
-| S23 | default | Old tables and triggers were not guarded | As LIMIT-4 |
-| O20, O41 | default | `reached_depot()` is true of one copy, or a restored one | As PROM-3 |
+| LEFT-4 | loss | Two losses were never listed | Local rows are fixed. For values that meet after the upgrade the proof fell: [limits-that-stand](limits-that-stand.md) |
+| SYNC-312 | wrong answer | A moved row shows old values until a repair | `a_row_that_a_damaged_mate_has_lost_never_shows_its_old_values` |
+| LIMIT-13 | limit | A transaction can show before what it read | `a_transaction_comes_after_what_it_read_in_another_scope` |
+| O6, O17 | default | Work can show before what it read | As LIMIT-13 |
+| STORE-62, 63, 67, 69, 70, 100 | wrong answer | A salvage lists a loss where there was none | Only 67 is open. 62 is fixed, 100 was not reproduced, and the others are limits: [limits-that-stand](limits-that-stand.md) |
 
 ## Open, no test
 
-These are known to happen, and no test fails for them. PROM-320, SCHEMA-5 and LEFT-29 are exceptions, and so is STORE-62 in the next table: they now have expected failures. Some have a passing test that asserts the limit. "By design" is no proof that a fix is impossible.
+These are known to happen, and no test fails for them. LEFT-29 is an exception: it now has an expected failure. Some have a passing test that asserts the limit. "By design" is no proof that a fix is impossible.
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
-| PROM-14 | loss | A moved late row is lost with its only depot | Mostly fixed (`late_row_is_lost_with_the_only_depot_of_its_new_scope`). Still lost and listed with a large value, with no author, or after 30 days, each with a case: [PROM-14](bugs/prom-14-lost-scoping-of-a-late-row.md) |
-| STORE-11 | wrong answer | A salvage shows the readable part of a transaction | By design, since that part is evidence too. It is listed: [STORE-11](bugs/store-11-losses-are-listed.md) |
-| STRICT-130 | wrong answer | A sequence gives a value that is in use | Fixed for a replaced sequence (`--case STRICT-130`). An application's own keys in a lane were not tried |
-| PROM-320, SYNC-321 | wrong answer | A value that a collected delete saw is listed | Traced, and kept since each fix would store something for good: [PROM-320](bugs/prom-320-a-collected-delete-forgets-two-kinds-of-copy.md) |
-| SYNC-312 | wrong answer | A moved row shows old values until a repair | The price of a fix: [SYNC-312](bugs/sync-312-an-open-move-pulls-a-row-back.md) |
-| SCHEMA-5, 60, 72, 100, PROM-72 | wrong answer | A drop lists writes that were not lost | Chosen as the safe side. A copy now counts for ever, so it is wider: [SCHEMA-76](bugs/schema-76-copy-forgotten-after-a-day.md) |
-| KNOWN-9, STORE-80 | wrong answer | A stale node lists an overwritten update until a repair | [KNOWN-9](bugs/known-9-listed-update-without-bytes.md) |
-| SQL-145, 171, 173 | wrong answer | A row that changes under a query is treated otherwise than in PostgreSQL | Reproduced and left. Their cases assert Siding's answer, which is the serial one or the snapshot's |
 | SEC-45 | hole | A thief edits rows that it once held | It looks like honest offline work. A lapse of that right was not built: [SEC-45](bugs/sec-45-the-admitted-holes.md) |
 | SYNC-114 | hole | Newly scoped rows stay everywhere until all have answered | By design: [closing](closing.md) |
 | SEC-5, 6 | hole | A thief gets a new allowance through each node | [SEC-5](bugs/sec-5-stored-and-never-sent.md) |
@@ -217,11 +231,7 @@ These are known to happen, and no test fails for them. PROM-320, SCHEMA-5 and LE
 | Wide excuses | check | Checks that excuse more than their rules | See CHECK-7, 9, 10, 14 and 16 |
 | Untested fixes | check | Ten fixes lack a directed test | None is known to have got one |
 | LEFT-43 to 50; SYNC-13; ENGINE-7, STORE-2 | cost | The cost of joins, lost updates, repeated uploads, old records, merges, drops, the history, shared or throttled links, and notifying commits | No speed work was done |
-| LIMIT-1 | limit | A drop erases what an unnoticed copy missed | It now leaves an entry (`drop_of_peers_rows_that_no_known_copy_has_leaves_an_entry`). The values last only as long as the history |
-| LIMIT-9 | limit | A restore to before a scope rule loses rows | As PROM-14. SYNC-310 is fixed |
 | LIMIT-11 | limit | Newly scoped rows stay on every node | Orphans are now listed (`--case LIMIT-11`). The wait is SYNC-114 |
-| LIMIT-12 | limit | A restored node's edits of newly scoped rows are only listed | Mostly fixed (`--case LIMIT-12`). Still so if the author lacks the new scope, or changes a scope parent: [LIMIT-12](bugs/LIMIT-12-edit-of-a-moved-row-is-only-listed.md) |
-| LIMIT-13 | limit | A transaction can show before what it read | The promise is still the narrower one: [lane-ties](lane-ties.md) |
 | CHECK-4 | check | Checks stop after a release or a salvage | Tears are now checked after a release, but not causes or policies: [second-reading](second-reading.md) |
 | CHECK-7 | check | Missing causes are excused too widely | Narrowed, but an excuse still holds on every node: [second-reading](second-reading.md) |
 | CHECK-8 | check | Two excuses for torn transactions | Unchanged. A second reader had accepted them |
@@ -247,18 +257,14 @@ These are known to happen, and no test fails for them. PROM-320, SCHEMA-5 and LE
 | B15 | weaker | Nodes agree only within scopes, and not always in 60 s | By design, and LEFT-25 |
 | B17 | weaker | Conflicts are judged among a node's own rows | By design: [conflicts](conflicts.md) |
 | B18 | weaker | `08007` is committed, and some writes bypass strict mode | By design: [strict-mode](strict-mode.md) |
-| C7 | weaker | A restore across a scoping move loses rows | As PROM-14 |
 | C26 | weaker | Local tables differ between nodes | By design, for a table that is declared so |
 | C44 | weaker | Only full depots list old entries | By design: [lost-updates](lost-updates.md) |
 | C52 | weaker | Set-aside rows go with the visible row, and were in no dump | Dumps have them now ([LIMIT-22](bugs/LIMIT-22-dump-and-salvage-omit-rows.md)). Deleting or rekeying the visible row still deletes them, by design |
 | C76 | weaker | Rows show before their attachments | By design, for a column that is declared so |
 | C86 | weaker | Work across regions waits for the head office | By design: [regional-depots](regional-depots.md) |
 | Q4 | default | Dumps lack values that are only listed | Unchanged |
-| Q10 | default | READ COMMITTED can choose other rows | As SQL-145 |
 | Q18 | default | A tablet's materialized view has only its rows | Unchanged |
 | Q19 | default | Some administration survives ROLLBACK | Unchanged |
-| Q28 | default | `GROUP BY` a duplicated key | Unchanged |
-| Q34 | default | Collations are dropped | Fixed for functions (`--case DRIVER-290`). Joined texts of two collations still sort by bytes |
 | S1 | default | Every login reads every table | Unchanged |
 | S13 | default | A revoked depot's signature lasts 30 days | Unchanged. `distrust` ends it |
 | S14 | default | A thief edits former rows | As SEC-45 |
@@ -266,9 +272,7 @@ These are known to happen, and no test fails for them. PROM-320, SCHEMA-5 and LE
 | S24 | default | Who reads overwritten values | Later tablets no longer do (LIMIT-14). Every login still does |
 | S25 | default | The status page shows names, and has no TLS | Unchanged |
 | O5 | default | A restore loses commits that no peer has | No copy of them is left. The backup's logins still return |
-| O6, O17 | default | Work can show before what it read | As LIMIT-13 |
 | O7 | default | A backup without `--as-seed` makes a clone | Unchanged |
-| O19 | default | Keys repeat without `OWNED BY` | As STRICT-130 |
 | O21 | default | An import misses later writes, shows half-filled tables, and has no TLS | Unchanged |
 | O25 | default | Imported partitions take any row | Unchanged |
 | O28 | default | The export has no TLS or attachments | Unchanged |
@@ -280,11 +284,7 @@ These were reasoned, or seen once, and nobody has tried to reproduce them since.
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
-| LEFT-3 | loss | A live set spreads a loss that another bug caused | No such bug is known |
 | LEFT-5 | loss | Durability on Windows | Only ever run under Wine |
-| UPGRADE-21 | wrong answer | Queries pass over a doubly unreadable definition | [UPGRADE-21](bugs/upgrade-21-queries-left-out-an-unreadable-column.md) |
-| STORE-62, 63, 67, 69, 70, 100 | wrong answer | A salvage lists a loss where there was none | [listed-losses](listed-losses.md) |
-| PHOTO-6 | wrong answer | A backup overlooks a file that was deleted just before a crash | [PHOTO-6](bugs/photo-6-backup-replaces-the-last-copy.md) |
 | SEC-43 | hole | A relay alters rows | [SEC-43](bugs/sec-43-last-writes-lost-with-a-mate.md) |
 | SEC-40, 220 | hole | A tablet's old definitions keep a depot's reach | [schema-rights](schema-rights.md) |
 | LEFT-13 | hole | A thief keeps its old scopes from lapsing | [open-reports](open-reports.md) |
