@@ -29,7 +29,7 @@ A drop also ends the lost updates of what it drops. Those are other nodes' value
 The kept rows are written aside: a restored depot must not wait for a part that no tablet has. But then it gets the drop back from a tablet, and erases what its backup had. So the record went from the depots' scope to the global one, and
 a full depot that merges a drop without its rows keeps its own, from the snapshot before the merge. Ids are hashes of the values, so two depots that do so write each row once, and two that drop on both sides of a fork keep both versions.
 
-A value that was written after the backup, and dropped before the restore, is on no disk. The entry counts it. So it does if the depot crashes between that merge and its own commit; the values are then in the backup.
+A value that was written after the backup, and dropped before the restore, is on no disk. The entry counts it. A depot that crashes between that merge and its own commit takes the rows from its history ([SLEEPER-2](bugs/sleeper-2-a-kill-after-the-merge-of-a-drop-lost-its-rows.md)).
 To have tablets erase only once the drop is safe would close that, but erasure is how a late write is told from a seen one.
 
 ## Tests

@@ -18,7 +18,7 @@ use siding_store::{NotePage, RowKey, ScopeSet, Store};
 use siding_values::{Result, error};
 
 use super::Database;
-use super::merged_migrations::MergedMigrations;
+use super::merged_migrations::{self, MergedMigrations};
 use super::moving::former_spares::{self, Spares};
 use super::moving::itinerary::Itinerary;
 use super::moving::{self, Occasion, Progress, rescue};
@@ -167,6 +167,7 @@ impl Checker {
             Arc::downgrade(work),
             Arc::clone(work),
         );
+        let mut start = Some(work.store.snapshot());
         work.report(work.ownership.tend());
         bell.ring();
         work.store.listen(move |_| bell.ring());
@@ -186,6 +187,12 @@ impl Checker {
             .stack_size(siding_store::STACK_BYTES);
         let run = move || {
             siding_store::restart_after_panics(|| {
+                if let Some(start) = start.take() {
+                    let (store, interrupt) = (&worker.store, &worker.interrupt);
+                    worker.report(merged_migrations::finish_earlier_run(
+                        store, start, interrupt,
+                    ));
+                }
                 worker.bell.ring();
                 worker.run();
             });

@@ -1,6 +1,7 @@
 //! What a full depot saves of its own rows when it merges another depot's migration.
 //!
-//! A merge cannot wait or fail, so this comes after it, and reads the rows from the snapshot before it.
+//! A merge cannot wait or fail, so this comes after it, and reads the rows from the snapshot before it. A run can end
+//! between the two, so the next one makes up for that from the history.
 
 mod overruled_casts;
 
@@ -34,12 +35,26 @@ impl MergedMigrations {
                 return Ok(());
             };
             let before = Snapshot::committed(before, interrupt, None);
-            let outcome = second_hand::fill_empty_shelves(store, &before)
-                .and_then(|()| overruled_casts::put_back_originals(store, &before));
+            let outcome = second_hand::fill_empty_shelves(store, &before).and_then(|()| {
+                overruled_casts::put_back_originals(store, Some(&before), interrupt)
+            });
             if outcome.is_err() {
                 self.0.lock().push(before.stored);
                 return outcome;
             }
         }
     }
+}
+
+/// To be called once, with the snapshot at the `start` of a run.
+pub(super) fn finish_earlier_run(
+    store: &Store,
+    start: siding_store::Snapshot,
+    interrupt: &Arc<Interrupt>,
+) -> Result<()> {
+    if *start.holdings() != ScopeSet::Everything {
+        return Ok(());
+    }
+    second_hand::fill_from_history(store, &Snapshot::committed(start, interrupt, None))?;
+    overruled_casts::put_back_originals(store, None, interrupt)
 }

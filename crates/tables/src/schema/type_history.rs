@@ -509,9 +509,9 @@ impl TypeHistory {
         .is_ok_and(|(_, answer)| answer)
     }
 
-    /// Whether a conversion that may round values is abandoned here, and was not in an `earlier` history.
-    pub fn abandons_rounding_since(&self, earlier: &Self) -> bool {
-        let is_new = |id| earlier.abandoned.iter().all(|it| it.id != id);
+    /// Whether a conversion that may round values is abandoned here, and was not in an `earlier` history, if there is one.
+    pub fn abandons_rounding_since(&self, earlier: Option<&Self>) -> bool {
+        let is_new = |id| earlier.is_none_or(|old| old.abandoned.iter().all(|it| it.id != id));
         let mut abandoned = self.abandoned.iter();
         abandoned.any(|it| it.method.is_compared() && is_new(it.id))
     }

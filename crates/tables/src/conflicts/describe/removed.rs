@@ -104,7 +104,10 @@ impl Describer<'_> {
             row_id: origin.row.row,
             row_data: wants_data.then(|| self.kept_values(row)).into(),
             written_by: self.name(origin.author)?,
-            written_at: Value::TimestampTz(timestamp(origin.micros)),
+            written_at: match origin.micros {
+                0 => Value::Null,
+                micros => Value::TimestampTz(timestamp(micros)),
+            },
             has_won: origin.has_won,
         })
     }

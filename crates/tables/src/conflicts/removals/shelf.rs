@@ -34,6 +34,7 @@ pub(crate) struct KeptOrigin {
     /// False for the values of a lost update.
     pub has_won: bool,
     pub author: Option<NodeId>,
+    /// 0 if that is not known.
     pub micros: u64,
 }
 
