@@ -14,3 +14,4 @@ Only its own casts count. The entry of a peer's cast may have an earlier write a
 
 **What is left.** A value stays rounded if the loser is lost or its history no longer has the cast, and the winner never had the value or is killed as it merges.
 By reading, so does a large value, and one that was written between two casts of the loser.
+If the winner has a `USING` that cannot be repeated, a value that only the loser had is listed as the loser rounded it.
