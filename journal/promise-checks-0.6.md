@@ -2,7 +2,7 @@
 
 A model that wrote none of the code listed what 0.6.0 promises, and added D111 to D119 to [the list](../docs/promises.md). All runs
 are of 7b0b442d, so they lack the fixes that came after it. Each seed was run once. Up to four fleets shared four cores, and the load
-of the 32-core machine was 80 to 300.
+of the 32-core machine was 80 to 300. 9113 and 9014 ran last, with less beside them.
 
 ## What is new in the checks
 
@@ -25,9 +25,10 @@ the wipe goes by the advice of 0.5.0. Seed 9103 then lost a photograph, and 9105
 | `crossed.py` | 9002 (restores, roaming), 9005 (forks), 9008 (all three), 9010 (roaming), 9012 (restores) | |
 | `regional.py` | 9001 (lost tablets, roaming), 9004 (lost depots) | 9007 (lost depots, roaming), 9013 (roaming) |
 | `record.py` | 9006 | 9003 |
-| `custody.py` | 9101, 9104, 9109 | 9102, 9107, 9111 (all with `--empty`) |
+| `rush.py` | 9014 (lost tablets) | |
+| `custody.py` | 9101, 9104, 9109, 9113 (30 s, `--empty`) | 9102, 9107, 9111 (all with `--empty`) |
 
-9001 and 9002 began before D111 had a check. The six runs of `custody.py` had seven wipes, after 1,007 commits on those tablets. Drops kept 145 rows, and 428 photographs were undeleted.
+9001 and 9002 began before D111 had a check. The first six runs of `custody.py` had seven wipes, after 1,007 commits on those tablets. Drops kept 145 rows, and 428 photographs were undeleted.
 None of those was lost.
 
 - **9007, 9013, 9102 and 9107 failed only D111:** [SIGNAL-1](bugs/signal-1-a-reassigned-tablet-shows-no-scope.md), which is open. The manual allows the gap, and does not say that a bad link prolongs it.
@@ -39,7 +40,7 @@ None of those was lost.
 ## Not checked
 
 - The planned 100 seeds each of `crossed.py` and `regional.py`. There was time for five and four.
-- `rush.py`, which did not start from a copy of the folder of cases, and any upgrade.
+- Any upgrade. Seed 9009 of `rush.py` did not start, since it was run from a copy of the folder of cases.
 - A wipe with the loss of a full depot, evictions, and unforced revocations of a depot.
 - Dropped columns, and `siding.removed` after a restore or a dismissal.
 - An `undelete` that skips rows. The exact undo has only the checks that `regional.py` had.
