@@ -135,6 +135,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A manual for strangers](manual.md)
 - [The work that followed 0.4.0](after-0.4.0.md)
 - [Independent tests since 0.4.0](independent-tests.md)
+- [Putting 0.6.0 together](making-0.6.0.md)
 - [What the fixes after 0.4.0 cost](cost-of-fixes.md)
 - [Running on other kernels](platforms.md), and [on ARM, on Windows and inside an application](embedding.md)
 - [The main job at full size](full-size.md)
