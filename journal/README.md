@@ -124,9 +124,10 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Converting the data of 0.1.0](converting-format-2.md)
 - [What earlier releases left wrong](earlier-releases.md)
 - [The simulation](simulation.md)
-- [Fault runs](fault-runs.md)
-- [The promise checks](promise-checks.md), and [those of 0.3.0](promise-checks-0.3.md)
-- [A second reading of the tests that changed for 0.4.0](second-reading.md)
+- [Fault runs](fault-runs.md), and [those of 0.6.0](fault-runs-0.6.md)
+- [The promise checks](promise-checks.md), [those of 0.3.0](promise-checks-0.3.md) and [those of 0.6.0](promise-checks-0.6.md)
+- [A second reading of the tests that changed for 0.4.0](second-reading.md), and [for 0.6.0](second-reading-0.6.md)
+- [Which limits stand](limits-that-stand.md)
 - [What the bug pages had left](remainders.md), and [the evidence for the open bugs](open-reports.md)
 - [What became of each known bug and limit of 0.4.0](account.md)
 - [Putting the checks of the promises into CI](stricter-checks.md)
@@ -134,6 +135,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A manual for strangers](manual.md)
 - [The work that followed 0.4.0](after-0.4.0.md)
 - [Independent tests since 0.4.0](independent-tests.md)
+- [Putting 0.6.0 together](making-0.6.0.md)
 - [What the fixes after 0.4.0 cost](cost-of-fixes.md)
 - [Running on other kernels](platforms.md), and [on ARM, on Windows and inside an application](embedding.md)
 - [The main job at full size](full-size.md)
