@@ -61,3 +61,20 @@ A tablet now answers a stand-in for a delete with the erasures of its record (`g
 | Can it end an edit that no delete saw? | No. It repeats cells that the tombstone had, and those end only what they ended then. `witnesses_of_a_collected_delete_end_no_later_edit_of_the_same_writer` has the next edit of the same run. |
 
 **A wrong guess.** That last test first failed, and looked like a loss. It had asked the list of lost updates for a value that had won its column, and that is listed as a late write instead.
+
+## The changes from 7b0b442d to d4814b4a
+
+These verdicts are model-labelled too, by another model that wrote none of the changes. Its own two mends have had no second reader.
+
+| change | verdict |
+| --- | --- |
+| `history_keeps_large_values_through_collection_and_a_restore` | The rule for letting go orders its new backup. But that left the files where the later backup would find them. They are now removed in between. |
+| The lab's `converge` and `glance.rs` | As strict. A glance can only put a round off. The verdict is still a full round's, and the glance's time counts against the limit. |
+| `large_values.rs`, `proxies.rs` | Weaker by exactly the rules for letting go and for custody. No assertion changed. |
+| SYNC-14's case | The same assertion. The tablet now keeps its old scope until the new one comes, so it no longer meets the depot with that scope already gone. |
+| `cases_sync_proportion.py`, `regional_check.py` | Stricter. |
+| `cases_schema_removed_rows.py` | It has its copies back. It may release only if the restore has lost one, and then demands the entry. |
+| `cases_money.py`, `cases_sync_rescued_rows.py` | Only the set-up changed. |
+| STRICT-2's and STRICT-11's cases | They test [limits that stand](limits-that-stand.md). The other changed tests are as strict, or stricter. |
+| One rule for custody and the index | By reading, it loses nothing. The index of 0.5.0 left out the same cells, and such a file now becomes rowless or an orphan. |
+| A nearly full keeper frees a deleted attachment | It lost a photograph that the manual promises: [READ-1](bugs/read-1-a-nearly-full-keeper-freed-the-only-copy.md). The exception that remains narrows the promise of `--history-days`, and docs/attachments.md states it. |

@@ -1,5 +1,6 @@
 """`siding.history`: a node keeps what its own commits overwrite or delete."""
 import random
+import shutil
 import threading
 from pathlib import Path
 
@@ -177,6 +178,7 @@ def history_keeps_large_values_through_collection_and_a_restore(f):
     photo = "SELECT md5(siding.read_attachment(row_id, old_data->'jpeg'->>'blake3')) FROM siding.history WHERE operation = 'delete' ORDER BY old_data->'id'"
     f.expect(answer(tablet, photo) == digest(2), f"history: the tablet reads {answer(tablet, photo)}")
 
+    shutil.rmtree(f.dir / "nightly.backup.blobs")  # The next backup must copy the files for the history's sake.
     f.require(back_up(f, depot).returncode == 0, "set-up: the backup failed")
     restore(f, depot)
     f.expect(answer(depot, photo) == digest(1) + digest(2), f"history: the depot reads {answer(depot, photo)}")
