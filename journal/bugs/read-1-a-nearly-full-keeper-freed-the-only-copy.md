@@ -4,8 +4,9 @@
 
 **How it showed.** A keeper wrote a photograph, and a peer deleted the row before the bytes had left. The peer's undo then brought back a row whose photograph no node had.
 
-**Cause.** A nearly full keeper freed at once whatever its own history had no room for, although a peer's history had the delete.
+**Cause, by reading.** A nearly full keeper freed at once whatever its own history had no room for, although a peer's history had the delete.
 
-**Fix.** It keeps an attachment that it wrote and that is not yet safe, unless the row shows that it alone has removed it.
+**Still open.** 58ebe68e kept the file if it was in unsafe custody and a peer had removed it. The case still failed, so that was taken back.
+A guess, not traced: a keeper has no record of custody for what it writes itself. The next try is to make room only if this node alone has removed the file.
 
 **Test.** `nearly_full_keeper_keeps_its_only_copy_of_what_a_peer_deleted`, with a control.

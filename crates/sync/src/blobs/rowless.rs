@@ -116,9 +116,7 @@ impl Exchange {
             dropped_at: None,
             ..Record::of_unknown_write()
         };
-        let known = known.filter(|it| !it.stage.is_safe());
-        let is_unsafe = known.is_some() || was_written;
-        let record = match known {
+        let record = match known.filter(|it| !it.stage.is_safe()) {
             Some(record) => record,
             None if was_written => unknown(commit.or(Some(0))),
             // Others have let go of it on this node's receipt.
@@ -152,35 +150,12 @@ impl Exchange {
         }
         if rowless.is_none() && !is_forgetful(&self.store) {
             // On a nearly full disk the history has left the delete out so that it makes room.
-            // But a peer's history may have it, and this may be the only copy.
-            let makes_room = self.store.is_nearly_full()
-                && !(is_unsafe && self.may_be_removed_by_peer(snapshot, id, &record)?);
-            let goes_with_history = makes_room || snapshot.history_refers_to(&id)?;
+            let goes_with_history = snapshot.history_refers_to(&id)? || self.store.is_nearly_full();
             let since = (!goes_with_history).then(|| self.wall_clock());
             let scope = dot.scope;
             (chores.writes).put(records::key(ROWLESS, id), &Rowless { scope, since });
         }
         Ok(None)
-    }
-
-    /// False only if the row shows that this node alone has written it since the write of `record`.
-    fn may_be_removed_by_peer(
-        &self,
-        snapshot: &Snapshot,
-        id: BlobId,
-        record: &Record,
-    ) -> Result<bool> {
-        let (document, mut has_own_write) = (snapshot.document(id.row)?, false);
-        for cell in document
-            .all_cells()
-            .filter(|it| it.version > record.version)
-        {
-            if snapshot.written_by(&document, cell)? != Some(self.store.node()) {
-                return Ok(true);
-            }
-            has_own_write = true;
-        }
-        Ok(!has_own_write)
     }
 
     fn keep_orphan(&self, id: BlobId, record: Record, dot: Dependency) -> Record {
