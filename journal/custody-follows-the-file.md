@@ -46,7 +46,7 @@ On 0.5.0, asking `reached_depot()` instead, 2 of 3 seeds lost an old value. The 
 
 - When one of two signers was lost, the other's receipt at first still counted. `reached_depot_hears_that_one_keeper_is_restored_and_the_other_lost` failed, since the other was dead and not yet revoked. Both are now asked anew.
 - Examining a blob now pins it, which at first kept the part of a deleted value from being discarded (PHOTO-202's case).
-- A keeper on a nearly full disk kept a deleted photograph because its history had no room for the delete, so deleting freed nothing. `history_takes_nothing_of_a_nearly_full_disk` caught that. There the file now goes at once.
+- A keeper on a nearly full disk kept a deleted photograph because its history had no room for the delete, so deleting freed nothing. `history_takes_nothing_of_a_nearly_full_disk` caught that. There the file now goes at once, but [only on a node with no peers](bugs/read-1-a-nearly-full-keeper-freed-the-only-copy.md).
 - The index of references left out an attachment that a late move had copied from a deleted row, and custody did not. That was harmless until the collector asked custody, and a keeper then kept such a file for ever (seed 44 of `backlogs_tear_nothing_and_end`). Both now use one rule.
 - The random run's second seed found a stall that the rule does not touch. A reassigned tablet closed its tunnel to the old scope's depot once the rows were handed over, and its own depot may not read that scope's files.
   It now keeps tunnels for the scopes of its orphans too.

@@ -33,10 +33,21 @@ It ran on 7b0b442d, at a load of up to 350 on 32 cores. Five Rust tests and five
 
 | Failure | Cause |
 | --- | --- |
-| A nearly full keeper freed no photograph, and seed 44 kept one for ever | Two bugs of [custody](custody-follows-the-file.md), both fixed. |
+| A nearly full keeper freed no photograph, and seed 44 kept one for ever | Two bugs of [custody](custody-follows-the-file.md), both fixed. The first fix went too far, and a second reader showed that (READ-1). |
 | A fault run did not agree in 60 s | The test's own reads: [the fault runs](fault-runs-0.6.md). |
 | Three tests expected a file to be freed at once, and one revoked a depot unasked | The new rules forbid that. They now back up, wait or force, and assert what they did. |
 | Two cases of reassigned tablets | They took an empty table to mean that the hand-over was done. |
 | The export of an earlier release | Its set-up left a column of the new format in place. |
 
 Every author had run the tests of their own area, and none had run these. A new rule breaks tests that only use its subject in their set-up.
+
+## The main job
+
+One run each of 7b0b442d, on the `poor` link, with no pinning and on a machine with a load of 60 to 100. They check the rows, and their times are no benchmark.
+
+| Run | Rows | Time | Link floor |
+| --- | --- | --- | --- |
+| `return`, seed 601, at full size | All right | 9.0 s | 6.7 s |
+| `week-end --regions 1 --table-scale 0.1`, seed 602: eight tablets with whole weeks | All right | 51.3 s for the slowest | 44.7 s |
+
+The busiest tablet of that crew used 99 s of CPU, or 47 µs for a row, and the largest took 549 MB. So it is far from meeting that time on half a core.

@@ -77,4 +77,4 @@ These verdicts are model-labelled too, by another model that wrote none of the c
 | `cases_money.py`, `cases_sync_rescued_rows.py` | Only the set-up changed. |
 | STRICT-2's and STRICT-11's cases | They test [limits that stand](limits-that-stand.md). The other changed tests are as strict, or stricter. |
 | One rule for custody and the index | By reading, it loses nothing. The index of 0.5.0 left out the same cells, and such a file now becomes rowless or an orphan. |
-| A nearly full keeper frees a deleted attachment | It loses a photograph that the manual promises, as 0.5.0 did. That is open: [READ-1](bugs/read-1-a-nearly-full-keeper-freed-the-only-copy.md). The exception also narrows the promise of `--history-days`, and docs/attachments.md states it. |
+| A nearly full keeper frees a deleted attachment | It loses a photograph that the manual promises, as 0.5.0 did. That was then fixed: [READ-1](bugs/read-1-a-nearly-full-keeper-freed-the-only-copy.md). The exception also narrows the promise of `--history-days`, and docs/attachments.md states it. |

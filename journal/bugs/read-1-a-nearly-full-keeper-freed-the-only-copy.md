@@ -6,7 +6,7 @@
 
 **Cause, by reading.** A nearly full keeper freed at once whatever its own history had no room for, although a peer's history had the delete.
 
-**Still open.** 58ebe68e kept the file if it was in unsafe custody and a peer had removed it. The case still failed, so that was taken back.
-A guess, not traced: a keeper has no record of custody for what it writes itself. The next try is to make room only if this node alone has removed the file.
+**Fix.** Only a node with no peers makes room that way, since no other history can then want the file. A depot with peers never leaves its own delete out of its history.
+An earlier try, 58ebe68e, kept the file if it was in unsafe custody and a peer had removed it. The case still failed, so that was taken back.
 
 **Test.** `nearly_full_keeper_keeps_its_only_copy_of_what_a_peer_deleted`, with a control.

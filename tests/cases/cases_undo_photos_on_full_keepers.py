@@ -3,7 +3,7 @@ import time
 from pathlib import Path
 
 from cases_undo_moved_photos import DELETE, UNDO
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_photos import ATTACH, PROMPT, TABLE, digest, files, read, set_mode, take
 from steps_store import small_disk
 from steps_sync import founder
@@ -33,7 +33,6 @@ def undo_beside_a_keeper_that_wrote_it(f, ballast_mb):
         f.expect(has_come, f"undone: the office gives {read(office, 1)}, and the author has {len(files(author))} files")
 
 
-@expected_failure
 @case("loss", "READ-1")
 def nearly_full_keeper_keeps_its_only_copy_of_what_a_peer_deleted(f):
     undo_beside_a_keeper_that_wrote_it(f, 191)

@@ -58,6 +58,11 @@ pub trait Authority: Send + Sync {
         self.role(peer).is_trusted()
     }
 
+    /// Whether the fleet has never had a node but this one.
+    fn is_only_member(&self) -> bool {
+        false
+    }
+
     /// Whether this node may delete a scope that it has lost, once these peers have taken it over.
     fn has_enough_copies(&self, _scope: ScopeId, takers: &BTreeSet<NodeId>) -> bool {
         !takers.is_empty()

@@ -376,6 +376,10 @@ impl siding_sync::Authority for Authority {
         self.mending.lock().contains(peer)
     }
 
+    fn is_only_member(&self) -> bool {
+        !self.membership.roster().is_larger_than(1)
+    }
+
     fn is_distrusted(&self, peer: &NodeId) -> bool {
         self.member(*peer)
             .is_some_and(|member| member.has_lapsed(0))

@@ -149,8 +149,9 @@ impl Exchange {
             return Ok(Some(self.keep_orphan(id, record, dot)));
         }
         if rowless.is_none() && !is_forgetful(&self.store) {
-            // On a nearly full disk the history has left the delete out so that it makes room.
-            let goes_with_history = snapshot.history_refers_to(&id)? || self.store.is_nearly_full();
+            // On a nearly full disk the history leaves a delete out so that it makes room. A peer's history may still have it.
+            let goes_with_history = snapshot.history_refers_to(&id)?
+                || self.authority.is_only_member() && self.store.is_nearly_full();
             let since = (!goes_with_history).then(|| self.wall_clock());
             let scope = dot.scope;
             (chores.writes).put(records::key(ROWLESS, id), &Rowless { scope, since });
