@@ -24,6 +24,8 @@ pub struct Level(pub u8);
 impl Level {
     /// That of 0.6.0.
     pub const FIRST: Self = Self(0);
+    /// That of 0.7.0.
+    pub const SECOND: Self = Self(1);
     /// Only tests use it. It stands for the next release.
     pub const TEST: Self = Self(100);
 }
@@ -38,7 +40,7 @@ pub struct Levels {
 impl Levels {
     pub const THIS_RELEASE: Self = Self {
         oldest: Level::FIRST,
-        newest: Level::FIRST,
+        newest: Level::SECOND,
     };
 
     /// The level of a connection between the two, if they have any in common.

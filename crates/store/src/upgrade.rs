@@ -55,6 +55,8 @@ pub enum Format {
     Eight,
     /// That of 0.5.0.
     Nine,
+    /// That of 0.6.0. The present one only has more kinds of cells and records.
+    Ten,
     Present,
 }
 
@@ -66,6 +68,7 @@ impl Format {
             7 => Ok(Self::Seven),
             8 => Ok(Self::Eight),
             9 => Ok(Self::Nine),
+            10 => Ok(Self::Ten),
             FORMAT => Ok(Self::Present),
             found if found > FORMAT => Err(Error::NewerFormat { found }),
             found => Err(Error::OlderFormat { found }),
@@ -80,7 +83,7 @@ impl Format {
             Self::Four => postcard::from_bytes::<format_4::StoredHead>(bytes)
                 .map(|head| format_7::StoredHead::from(head).into()),
             Self::Seven => postcard::from_bytes::<format_7::StoredHead>(bytes).map(Head::from),
-            Self::Eight | Self::Nine | Self::Present => postcard::from_bytes(bytes),
+            Self::Eight | Self::Nine | Self::Ten | Self::Present => postcard::from_bytes(bytes),
         };
         head.map_err(|_| Error::damaged("a head"))
     }
