@@ -15,7 +15,9 @@ downloaded. It then said that there were no open defects, and its status said "r
 
 A merge could already show a hidden scope again, so hiding one looked like its plain reverse. That guess was wrong. The simulation's seed 15508 showed a row without the tablet's own write: the row had moved from the old scope to the new,
 and the records of moves took a node that shows two scopes "before or after" a change to have forwarded between them. Such a merge now vouches for nothing, and is called off if that leaves a doubt.
-The old scopes are then hidden first, so the tablet is empty for one merge and perhaps a round trip, with its warning. Announcing the hand-over while the copy is on its way would close most of that gap, and was not built.
+0.6.0 then hid the old scopes first, which left the tablet empty until a depot had answered ([SIGNAL-1](bugs/signal-1-a-reassigned-tablet-shows-no-scope.md)).
+Now the tablet writes the records of that hiding at once, while it still shows the scopes, and the copy waits for the depot's clearance as any batch does. Its clients can no longer write there, so the records stay true.
+A depot of 0.6.0 reads them as before.
 
 ## What else it took
 

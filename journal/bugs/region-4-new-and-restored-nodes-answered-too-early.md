@@ -16,9 +16,12 @@ Many tests restore a node while they keep its peers away. The test rigs then giv
 
 **A folder that is put back by hand** was first left with its 2 s, since it looks like one that was only moved. Then CI failed once in `an_idle_tablet_tells_a_restored_depot_that_it_is_old_before_that_answers`, which does just that. Its message was not kept, but the test has failed on this race before: an idle caller's keepalives are 1.92 s apart, and a higher priority had only made it rare. The manual offers a copy as a backup, so a depot whose files are a copy now waits like a restored one. A copy is known by a lineage file that is there with another inode. A missing file does not count, since a node that goes back to its damaged database has none. The test has lost its priority, and its rig no longer tells the depot to go on. `folder_that_is_put_back_by_hand_answers_while_a_link_stalls` fails without the fix. It costs a depot that is moved to another disk one such wait.
 
-**Open.** A tablet's system can move its files far from any peer, and a week without logins would be worse, so a tablet's copy answers offline: `tablet_that_is_put_back_by_hand_answers_offline` is expected to fail. A snapshot of a disk cannot be told at all.
+**A tablet's copy.** A tablet's system can move its files far from any peer, and a week without logins would be worse than an old answer. We first argued that a moved folder and one that was put back have the same bytes, so that nothing could be done.
+[A second attempt at that proof](../limits-that-stand.md) found that it holds only for a whole disk. Each start now writes its number beside the folder, and remembers where. A copy waits if either place has a later number, or if no mark could be written.
 
-No fix for that is possible while tablets work offline. In one run a tablet is stopped and its folder moved. In another the folder is copied, the tablet works and syncs, and the copy is put back. With no link, the node starts on the same bytes
-in both, and hears the same. It must answer in the first, so it answers in the second. The same goes for a depot that was backed up before anybody joined, which looks like a fleet of one.
+| Option that lost | Why |
+| --- | --- |
+| Every copy waits, as a depot's does | It is the least code, but locks out a crew whose system has moved its files. |
+| One list of nodes for each user of the machine | It needs a home folder, which services and embedded nodes lack, and it catches no more than the remembered place does. |
 
-[A second attempt at each proof](../limits-that-stand.md) found that this holds only for a whole disk. A record outside the folder would tell a copy that was put back from one that was moved, so that expected failure stays.
+**The limit.** On another machine, a folder that was moved and an old copy start on the same bytes and hear the same. The first must answer, so the second does. The same goes for a depot that was backed up before anybody joined, which looks like a fleet of one.

@@ -1,7 +1,7 @@
 """Restored and seeded nodes answer only once they have caught up."""
 import shutil
 
-from rig import answer, case, errors, expected_failure, until
+from rig import answer, case, errors, until
 from steps_strict import revert_disk, snapshot_disk
 from steps_sync import DEFECTS, TWO_DEFECTS, back_up, comes_to, founder, leave, restore, siding
 
@@ -103,10 +103,7 @@ def moved_depot_waits_once_and_a_moved_tablet_works_offline(f):
     f.require(until(depot.start(wait=False).usable, 60), f"waits-once: {getattr(depot, 'refusal', None)}")
 
 
-@expected_failure
-@case("wrong", "LEFT-7")
-def tablet_that_is_put_back_by_hand_answers_offline(f):
-    """The tablet knows that its folder is a copy, and takes it for one that was only moved."""
+def put_tablet_back(f, is_elsewhere):
     _, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
 
     def work():
@@ -115,8 +112,37 @@ def tablet_that_is_put_back_by_hand_answers_offline(f):
         tablet.kill()
 
     move_folder(f, tablet, work)
+    if is_elsewhere:
+        tablet.dir = tablet.dir.rename(f.dir / "elsewhere")
     tablet.cut()
-    f.expect(not until(tablet.start(wait=False).usable, 60), "caught-up: it answers without its own update")
+    f.expect(not until(tablet.start(wait=False).usable, 12), "caught-up: it answers without its own update")
+    f.expect("copied" in str(tablet.refusal), f"explained: {tablet.refusal}")
+    tablet.heal()
+    f.require(until(tablet.usable, 60), f"catches-up: {tablet.refusal}")
+    f.expect((got := tablet.one("SELECT note FROM defects WHERE id = 1")) == "broken rail", f"caught-up: {got}")
+
+
+@case("wrong", "LEFT-7")
+def tablet_that_is_put_back_by_hand_answers_offline(f):
+    put_tablet_back(f, False)
+
+
+@case("wrong", "LEFT-7")
+def old_copy_of_a_tablet_answers_offline_under_another_path(f):
+    put_tablet_back(f, True)
+
+
+@case("wrong", "LEFT-7")
+def copy_of_a_tablet_that_could_leave_no_mark_waits(f):
+    _, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
+    mark = tablet.dir.with_name(f".{tablet.dir.name}.last-run")
+    tablet.stop(), mark.unlink(), mark.mkdir(), tablet.cut()
+    f.require(until(tablet.start(wait=False).usable, 60), f"offline: {getattr(tablet, 'refusal', None)}")
+    move_folder(f, tablet)
+    tablet.start(wait=False)
+    f.expect(until(lambda: not tablet.usable() and "copied" in str(tablet.refusal), 60), "waits: it answers")
+    tablet.heal()
+    f.require(until(tablet.usable, 60), f"catches-up: {tablet.refusal}")
 
 
 @case("held", "LEFT-7")

@@ -167,18 +167,42 @@ def old_region_stays_although_the_new_one_depends_on_later_work_there(f):
     f.expect("yet to fetch" not in status(f, tablet), "told: the warning stays")
 
 
-@case("wrong", "USER-1")
-def tablet_that_is_moved_at_random_always_shows_a_whole_region(f):
+def move_defect(depot, old, new):
+    depot.rows(f"""BEGIN; UPDATE defects SET region = {new} WHERE id = (SELECT min(id) FROM defects WHERE region = {old});
+        UPDATE tallies SET defects = (SELECT count(*) FROM defects d WHERE d.region = tallies.region) WHERE region IN ({old}, {new}); COMMIT""")
+
+
+@case("wrong", "SIGNAL-1")
+def old_region_stays_although_a_row_has_moved_to_the_new_one(f):
+    """The tablet writes after the move, so only a depot can say that the moved row lacks nothing of that."""
+    depot, tablet = three_regions(f, 200)
+    tablet.cut()
+    move_defect(depot, 1, 2)
+    tablet.rows("UPDATE defects SET note = 'later' WHERE id = 100")
+    tablet.stop(), tablet.start()
+    report(depot, 1, 5), report(depot, 2, 5)
+    assign(depot, 2)
+    with Watch(f, tablet):
+        tablet.heal(Profile(5, 600, 0))
+        f.require(until(lambda: shows(tablet, 2), 90), f"moves: {answer(tablet, SHOWN)}, {errors(tablet)}")
+    f.sync()
+
+
+def move_at_random(f, other_steps):
     rng = random.Random(f.opts.seed)
     depot, tablet = three_regions(f, 2000)
     regions = [1]
     with Watch(f, tablet):
         for _ in range(25):
-            step = rng.choice(["move", "move", "report", "report", "cut", "heal", "slow", "kill"])
+            step = rng.choice(["move", "move", "report", "report", "cut", "heal", "slow", "kill", *other_steps])
             if step == "move":
                 assign(depot, *(regions := sorted(rng.sample([1, 2, 3], rng.choice([1, 1, 2])))))
             elif step == "report":
                 report(depot, rng.choice([1, 2, 3]), rng.choice([1, 500]))
+            elif step == "move a row":
+                move_defect(depot, *rng.sample([1, 2, 3], 2))
+            elif step == "edit":
+                answer(tablet, f"UPDATE defects SET note = 'edited' WHERE id = (SELECT {rng.choice(['min', 'max'])}(id) FROM defects)")
             elif step == "cut":
                 tablet.cut()
             elif step == "kill":
@@ -190,3 +214,13 @@ def tablet_that_is_moved_at_random_always_shows_a_whole_region(f):
         tablet.heal(Profile(100, 1, 0))
         f.require(until(lambda: shows(tablet, *regions), 90), f"moves: {answer(tablet, SHOWN)} for {regions}, {errors(tablet)}")
         f.sync()
+
+
+@case("wrong", "USER-1")
+def tablet_that_is_moved_at_random_always_shows_a_whole_region(f):
+    move_at_random(f, [])
+
+
+@case("wrong", "SIGNAL-1")
+def tablet_that_is_moved_at_random_among_moving_rows_always_shows_a_whole_region(f):
+    move_at_random(f, ["move", *["move a row", "edit"] * 3])

@@ -1205,6 +1205,11 @@ class Run(Load, Faults):
         except psycopg.Error as e:
             return {"all nodes: SELECT 1": [str(e)[:300]]}
 
+    def awaits_gone_peer(self, node, found):
+        """A strict node that has restarted takes no login until it has reached the peers that it needs."""
+        needs_it = node.is_strict and "--strict-quorum" not in node.flags and self.gone in node.peers
+        return needs_it and "it is strict, and waits for" in str(found.get("all nodes: SELECT 1"))
+
     def agree(self, stage):
         """It goes on long after the 60 s, to tell slow from stuck."""
         began, nodes = clock(), [n for n in self.nodes.values() if n is not self.gone]
@@ -1212,6 +1217,7 @@ class Run(Load, Faults):
             asked = clock() - began
             with ThreadPoolExecutor(4) as pool:
                 answers = dict(zip([n.name for n in nodes], pool.map(self.results, nodes)))
+            answers = {name: found for name, found in answers.items() if not self.awaits_gone_peer(self.nodes[name], found)}
             groups = defaultdict(dict)
             for name, found in answers.items():
                 for key, rows in {"all nodes: SELECT 1": [], **found}.items():

@@ -5,6 +5,7 @@
 //! net/joining              whether the first copy is still to come       bool
 //! net/from-backup          whether a restore has yet to catch up         bool
 //! net/restored-at          when that restore was, in microseconds        u64
+//! net/run-mark             the file that has the last start's number     run_mark::Place
 //! net/expulsions           signed refusals that the roster lacks         Vec<Expulsion>
 //! net/scrubbed             when the store was last checked and mended    SystemTime
 //! net/backed-up            whether a backup of this node has been made   bool
@@ -30,6 +31,7 @@ pub(crate) const SELF: &[u8] = b"net/self";
 pub(crate) const JOINING: &[u8] = b"net/joining";
 pub(crate) const FROM_BACKUP: &[u8] = b"net/from-backup";
 pub(crate) const RESTORED_AT: &[u8] = b"net/restored-at";
+pub(crate) const RUN_MARK: &[u8] = b"net/run-mark";
 pub(crate) const EXPULSIONS: &[u8] = b"net/expulsions";
 pub(crate) const SCRUBBED: &[u8] = b"net/scrubbed";
 pub(crate) const BACKLOGS: &[u8] = b"net/backlog/";

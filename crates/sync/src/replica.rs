@@ -40,7 +40,6 @@ use crate::gc::collector::{Collection, Collector};
 use crate::proto::chunk::MAX_ITEMS;
 use crate::quota::Quotas;
 use crate::reconcile::hand_over::Bookmark;
-use crate::reconcile::sets::is_within;
 use crate::reconcile::sets::position;
 use crate::reconcile::takeovers::{ScopeDrop, Takeovers};
 use crate::replica::packer::Packer;
@@ -55,7 +54,6 @@ use crate::staging::recovery::recover_inbox;
 use crate::staging::refusal::Refusal;
 use crate::staging::retained::Retention;
 use crate::staging::shortage::{Shortages, Unfitting};
-use crate::staging::transfer::Blocker;
 use crate::staging::transfer::{Transfer, TransferId, TransferState};
 use crate::staging::view::InboxView;
 
@@ -363,6 +361,11 @@ impl Replica {
                 return Ok(Some((Work::HideScopes(scopes), ApplyTurn::Both)));
             }
         }
+        if schedule.scheduler.is_idle()
+            && let Some(scopes) = self.scopes_to_announce()
+        {
+            return Ok(Some((Work::AnnounceHandOver(scopes), ApplyTurn::Both)));
+        }
         if self.blobs.take_news_for_rows() {
             self.inbox.lock().mark_changed();
         }
@@ -410,13 +413,6 @@ impl Replica {
             let group = judge.largest_gaining_group()?;
             if group.scopes != *judge.held_scopes() {
                 return Ok(self.swap_scopes(schedule, group, outgoing));
-            }
-            let is_doubted_copy = |it: &Transfer| {
-                !is_within(&it.scopes, &view.shown_scopes)
-                    && matches!(group.left_out.get(&it.id), Some(Blocker::Move(_)))
-            };
-            if view.transfers.iter().any(is_doubted_copy) {
-                self.give_way(schedule);
             }
         }
 

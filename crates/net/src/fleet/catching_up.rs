@@ -10,13 +10,15 @@
 //! An old folder catches up first, once with every peer that is sending. If nobody answers, or the peers go away again, the node answers from
 //! what it has, because working offline is its job. Only a strict node waits on for its peers.
 //!
-//! A node that is new, or that `siding restore` has made, knows by itself that it lacks something. So may a depot whose
+//! A node that is new, or that `siding restore` has made, knows by itself that it lacks something. So may one whose
 //! files are a copy. It waits for a holder of each of its scopes for as long as that takes, unless its operator tells it to
-//! go on (`absentees.rs`). A tablet's system may move its files unasked, and far from any peer, so a tablet's copy does not.
+//! go on (`absentees.rs`). A tablet's system may move its files unasked, and far from any peer, so a tablet's copy waits only
+//! if the node may have run since it was made (`run_mark.rs`).
 //!
 //! An emptied node has a new key, so nobody remembers it. It knows itself by its name, and waits for strict callers too.
 
 mod absentees;
+mod run_mark;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -100,7 +102,7 @@ struct State {
     has_first_copy: bool,
     /// Whether the folder had no rows at the start, not even a seed's.
     began_empty: bool,
-    /// Whether `siding restore` has made the folder, or it is a depot's copy, and it has yet to answer as a member.
+    /// Whether `siding restore` has made the folder, or it is a copy that may be old, and it has yet to answer as a member.
     is_from_backup: bool,
     /// What such a folder has caught up with.
     refreshed: Supplied,
@@ -139,13 +141,16 @@ impl CatchUp {
         let has_first_copy =
             local::read(store, local::JOINING)? != Some(true) && !store.needs_salvage();
         let mut saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
+        let is_depot = own.is_some_and(|it| it.role().is_depot());
+        let is_from_backup = note_copy(store, is_depot, saved.runs)?
+            || local::read(store, local::FROM_BACKUP)? == Some(true);
         saved.runs += 1;
         local::write_if_possible(store, local::SELF, &saved)?;
         let is_counted =
             local::read(store, local::SELF)?.is_some_and(|it: Saved| it.runs == saved.runs);
-        let is_depot = own.is_some_and(|it| it.role().is_depot());
-        let is_from_backup =
-            note_copy(store, is_depot)? || local::read(store, local::FROM_BACKUP)? == Some(true);
+        if is_counted {
+            run_mark::leave(store, saved.runs)?;
+        }
         let state = State {
             saved,
             has_first_copy,
@@ -265,12 +270,13 @@ fn now(store: &Store) -> u64 {
     (store.options().clock)()
 }
 
-/// Takes a copy of a depot's files for a backup, which it may be. Tells whether this folder is one.
-fn note_copy(store: &Store, is_depot: bool) -> Result<bool> {
+/// Takes a copy of the files for a backup, unless it is a tablet's that was only moved. Tells whether this folder is one.
+fn note_copy(store: &Store, is_depot: bool, last_run: u64) -> Result<bool> {
     if !Lineage::is_file_copy(store)? {
         return Ok(false);
     }
-    if is_depot {
+    let may_be_old = is_depot || run_mark::may_have_run_since(store, last_run)?;
+    if may_be_old {
         local::write_if_possible(store, local::RESTORED_AT, &now(store))?;
         local::write_if_possible(store, local::FROM_BACKUP, &true)?;
     }
@@ -278,7 +284,7 @@ fn note_copy(store: &Store, is_depot: bool) -> Result<bool> {
         Err(siding_members::Error::Store(error)) if error.is_bad_disk() => {}
         forgotten => forgotten?,
     }
-    Ok(is_depot)
+    Ok(may_be_old)
 }
 
 /// For a store that is salvaged with no copy. It may have lost what its peers have, so it catches up as an old folder does.

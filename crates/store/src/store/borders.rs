@@ -1,4 +1,4 @@
-//! Writing the records that no change calls for: for members' new scopes, and for rows that moved before there were records.
+//! Writing the records that no change calls for: for members' new scopes, for a hand-over, and for rows that moved before there were records.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,16 +7,19 @@ use parking_lot::Mutex;
 use siding_crdt::{Dependency, Head, NodeId, ScopeId, ScopeSet, VersionVector};
 use siding_disk::Result;
 
+use crate::gc::forget::without_hidden;
 use crate::input::batch::Publication;
+use crate::input::terms::Terms;
 use crate::keys::{self, Lane};
 use crate::moves::borders::Borders;
 use crate::moves::borders::arrivals::Arrivals;
 use crate::moves::borders::border::Doubt;
 use crate::moves::borders::clerk::{Change, Findings};
-use crate::read::snapshot::row_key;
+use crate::read::snapshot::{Snapshot, row_key};
 use crate::shared::Shared;
 use crate::size::Size;
 use crate::store::Store;
+use crate::write::merge::Publisher;
 
 /// A local key, which says that every row here that has moved has had its arrival recorded.
 const ARE_ARRIVALS_RECORDED: &[u8] = b"store/arrivals recorded";
@@ -53,15 +56,7 @@ impl Store {
         borders.review.get_or_insert_default().absorb(unrecorded);
         drop(borders);
         let now = self.snapshot();
-        let trial = Change {
-            borders: &self.pipeline.borders,
-            recent: &self.shared.recent,
-            now: &now,
-            origin: self.shared.writers.read().origin(Size::Small),
-            heads: &VersionVector::new(),
-            shown: &now.shown_scopes(),
-        };
-        if !has_unrecorded && trial.records(Findings::default())?.heads.is_empty() {
+        if !has_unrecorded && !self.lacks_records(&now, &now.shown_scopes())? {
             self.pipeline.borders.lock().end_review();
             return Ok(());
         }
@@ -69,6 +64,33 @@ impl Store {
         let mut nothing = Publication::new(Vec::new(), VersionVector::new());
         nothing.put_local(ARE_ARRIVALS_RECORDED, &[]);
         self.publish(nothing)
+    }
+
+    /// Writes the records that [hiding](Store::hide_scopes) these scopes would, and goes on showing them. Depots answer with the
+    /// clearances that a merge needs to bring other scopes in their place.
+    pub fn announce_hand_over(&self, outgoing: &BTreeSet<ScopeId>) -> Result<()> {
+        let lock = self.shared.commit_lock.lock();
+        let now = self.snapshot();
+        if !self.lacks_records(&now, &without_hidden(&now.shown_scopes(), outgoing))? {
+            return Ok(());
+        }
+        drop(lock);
+        let mut publisher = Publisher::begin(&self.pipeline, Size::Large);
+        publisher.staged.plan.outgoing = outgoing.clone();
+        publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)
+    }
+
+    /// Whether a change of nothing, after which the node had the scopes `shown`, would write any. It needs the commit lock.
+    fn lacks_records(&self, now: &Snapshot, shown: &ScopeSet) -> Result<bool> {
+        let trial = Change {
+            borders: &self.pipeline.borders,
+            recent: &self.shared.recent,
+            now,
+            origin: self.shared.writers.read().origin(Size::Small),
+            heads: &VersionVector::new(),
+            shown,
+        };
+        Ok(!trial.records(Findings::default())?.heads.is_empty())
     }
 
     /// Those of the rows that have moved, unless they have been gone through before. Folders of format 7 have no records.

@@ -3,21 +3,25 @@
 //! Peers send it nothing more of such an *outgoing* scope, so what depends on later work there is held back. The first copy of a
 //! new scope usually does. That copy is therefore judged as if the outgoing scopes were hidden, and its merge hides them.
 //!
-//! Rows that have moved from an outgoing scope to a new one may lack this node's writes. Only hiding the scope has a depot say
-//! whether they do (`store/src/moves/borders.rs`). So the outgoing scopes then *give way*: they are hidden just before that merge.
+//! Rows that have moved from an outgoing scope to a new one may lack this node's writes. A depot says whether they do once it
+//! hears of the hand-over (`store/src/moves/borders.rs`), so that is announced at once, and the copy waits for the answer.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use siding_store::{NodeRole, ScopeId, ScopeSet, Snapshot, Store};
 
-use crate::replica::{Replica, Schedule};
+use crate::error::Result;
+use crate::replica::Replica;
 
 pub(crate) struct Reassignment {
     /// A salvage brings lost scopes back older than the rest, so that queries would see transactions in part.
     may_be_torn: AtomicBool,
-    /// Whether the old scopes must go before the new ones can be merged.
+    /// Whether the disk has proved too small for both the old scopes and the new.
     gives_way: AtomicBool,
+    /// The outgoing scopes that were last announced, and the [last merge](Snapshot::last_merge) by then.
+    announced: Mutex<(BTreeSet<ScopeId>, u64)>,
 }
 
 impl Reassignment {
@@ -26,6 +30,7 @@ impl Reassignment {
         Self {
             may_be_torn: AtomicBool::new(is_salvaged || store.needs_salvage()),
             gives_way: AtomicBool::new(false),
+            announced: Mutex::default(),
         }
     }
 
@@ -66,12 +71,24 @@ impl Replica {
         }
     }
 
-    /// Has the outgoing scopes hidden next.
-    pub(super) fn give_way(&self, schedule: &mut Schedule) {
-        let outgoing = self.outgoing_scopes(&self.store.snapshot());
-        self.reassignment.gives_way.store(true, Ordering::Relaxed);
-        schedule.to_hide.extend(outgoing);
-        (self.wake)();
+    /// The outgoing scopes, if there may be more to say of their hand-over.
+    pub(super) fn scopes_to_announce(&self) -> Option<BTreeSet<ScopeId>> {
+        let snapshot = self.store.snapshot();
+        let due = (self.outgoing_scopes(&snapshot), snapshot.last_merge());
+        (!due.0.is_empty() && due != *self.reassignment.announced.lock()).then_some(due.0)
+    }
+
+    /// If it fails, the merge that swaps the scopes has it tried again.
+    pub(super) fn announce_hand_over(&self, outgoing: &BTreeSet<ScopeId>) -> Result<()> {
+        let outcome = self.store.announce_hand_over(outgoing);
+        let last_merge = self.store.snapshot().last_merge();
+        *self.reassignment.announced.lock() = (outgoing.clone(), last_merge);
+        Ok(outcome?)
+    }
+
+    /// Takes in that a client has written something since the hand-over was announced.
+    pub(super) fn announce_again(&self) {
+        self.reassignment.announced.lock().0.clear();
     }
 
     fn replaced_scopes(&self, snapshot: &Snapshot) -> BTreeSet<ScopeId> {

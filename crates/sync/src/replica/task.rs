@@ -27,6 +27,7 @@ pub(super) enum Work {
     },
     DropScopes(Box<ScopeDrop>),
     HideScopes(BTreeSet<ScopeId>),
+    AnnounceHandOver(BTreeSet<ScopeId>),
 }
 
 /// Work that [`Replica::next_apply_task`] hands out. To drop it without running it calls it off.
@@ -65,6 +66,7 @@ impl ApplyTask {
             }
             Work::DropScopes(scopes) => drop_scopes(&self.replica, scopes),
             Work::HideScopes(scopes) => Ok(self.replica.store.hide_scopes(scopes)?),
+            Work::AnnounceHandOver(scopes) => self.replica.announce_hand_over(scopes),
         }
     }
 }
@@ -115,7 +117,6 @@ fn apply(
         return Err(error);
     }
 
-    let is_swap = gained.as_ref().is_some_and(|it| !it.hides.is_empty());
     let last_merge = store.snapshot().last_merge();
     let clear_cache = || replica.forget_encoded_rows();
     let may_withdraw = transfers.iter().any(|it| it.requirements.may_withdraw);
@@ -134,9 +135,6 @@ fn apply(
         replica.shortages.abandon_merge(inbox, store, group, error);
         return Ok(());
     }
-    if is_swap && let Err(Error::Store(FetchesRow(_) | BringsDoubt)) = &merged {
-        replica.give_way(&mut replica.schedule.lock());
-    }
     if let Err(Error::Store(FetchesRow(fetch))) = &merged {
         let group = claimed.iter().map(|(transfer, _)| transfer);
         let mut inbox = inbox.lock();
@@ -149,6 +147,7 @@ fn apply(
         return Ok(());
     }
     if matches!(merged, Err(Error::Store(BringsDoubt))) {
+        replica.announce_again();
         inbox
             .lock()
             .stop_applying(std::mem::take(claimed), |_| None);

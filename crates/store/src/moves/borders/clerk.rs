@@ -16,7 +16,7 @@ use siding_disk::{Error, Fetch, Result};
 
 use crate::keys::Lane;
 use crate::moves::borders::arrivals::Arrivals;
-use crate::moves::borders::border::{Border, Naming, raise};
+use crate::moves::borders::border::{Border, Naming, entries, raise};
 use crate::moves::borders::{Borders, Preview};
 use crate::read::recent::Recent;
 use crate::read::snapshot::Snapshot;
@@ -145,10 +145,11 @@ impl Change<'_> {
             records: VersionVector::new(),
             recent: None,
         };
+        let mut hands_over_anew = false;
         if are_scopes_new {
             for scope in self.now.scopes()? {
                 if shown_before.contains(scope) && !self.shown.contains(scope) {
-                    clerk.hand_over(scope, &mut previews)?;
+                    hands_over_anew |= clerk.hand_over(scope, &mut previews)?;
                 }
             }
         }
@@ -157,7 +158,8 @@ impl Change<'_> {
                 .doubts(self.shown, Some(self.origin.node))
                 .is_empty()
         };
-        if is_swap && previews.values().any(has_doubts) {
+        // Sync has waited for the clearances of what was announced.
+        if is_swap && hands_over_anew && previews.values().any(has_doubts) {
             return Err(Error::BringsDoubt);
         }
         for preview in previews.into_values() {
@@ -562,12 +564,12 @@ impl Clerk<'_> {
         )
     }
 
-    /// Lists what this node's clients have written in `scope`, which it is about to stop showing.
+    /// Lists what this node's clients have written in `scope`, which it is about to stop showing. Tells whether that is news.
     fn hand_over(
         &mut self,
         scope: ScopeId,
         previews: &mut BTreeMap<ScopeId, Preview>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (mut writes, mut moves) = (Vec::new(), Moves::default());
         for found in self.change.now.heads(scope, WriterId::MIN..=WriterId::MAX) {
             let (writer, head) = found?;
@@ -579,16 +581,20 @@ impl Clerk<'_> {
                 }
             }
         }
-        if writes.is_empty() {
-            return Ok(());
-        }
         let crossings = moves.crossings;
         let origin = self.origin(Kind::HandOver, scope, ScopeId::GLOBAL);
         let record = Record::HandOver(HandOver { writes, crossings });
         let (lane, head) = self.next_head(ScopeId::GLOBAL, origin, record)?;
+        let is_known = |(from, entry)| {
+            let border = self.borders.by_origin.get(&from);
+            border.is_some_and(|it| !it.lacks(&entry))
+        };
+        if entries(lane, &head).into_iter().all(is_known) {
+            return Ok(false);
+        }
         self.borders.add_to_previews(previews, &[(lane, &head)]);
         self.records.insert(lane, head);
-        Ok(())
+        Ok(true)
     }
 
     /// The scopes that some node holds together with one of `scopes`.
