@@ -137,6 +137,7 @@ def compaction_at_start_condemns_offline_tablet(f):
     tablet.start().rows(insert(30001, 30010))  # The next start makes a fifth file of this.
     tablet.stop()
     shutil.copytree(tablet.dir, f.dir / "copy", ignore=shutil.ignore_patterns("*.sock"))
+    tablet.flags = [*tablet.flags, "--skip-absent-peers"]  # Each round starts from that copy.
     for percent in 5, 10, 20, 30, 40, 50:  # Where the block lies decides how far the start has come when compaction meets it.
         shutil.rmtree(tablet.dir)
         shutil.copytree(f.dir / "copy", tablet.dir)
