@@ -96,7 +96,7 @@ impl Membership {
         Ok(directory)
     }
 
-    /// Founds a fleet on an empty store.
+    /// Founds a fleet on an empty store, with all features of this release.
     pub fn found(&self, name: &str) -> Result<()> {
         let (node, now) = (self.store.node(), self.now());
         let (fleet, scopes, rights) = (fleet_of(node), Scopes::Everything, Rights::ALL);
@@ -115,6 +115,9 @@ impl Membership {
         self.store.enrol(fleet, Scopes::Everything.holdings())?;
         let mut change = Change::default();
         change.enrol(&certificate, Kind::Vouched);
+        for feature in crate::known_features().filter(|it| it.name != crate::TEST_FEATURE) {
+            change.state(feature.row(), crate::Feature::STATEMENT, &feature);
+        }
         change.enrolment = Some(Enrolment {
             certificate,
             witness: None,

@@ -84,6 +84,10 @@ impl Census {
             .find(|it| it.node == node)
     }
 
+    pub fn all_depots(&self) -> impl Iterator<Item = NodeId> {
+        self.depots.iter().map(|it| it.node)
+    }
+
     pub fn regional_depots(&self) -> impl Iterator<Item = &Depot> {
         self.depots
             .iter()

@@ -15,6 +15,8 @@ mod join;
 mod later_names;
 mod lock;
 mod naming;
+mod policies;
+mod privileges;
 mod query;
 mod relation;
 mod scope;
@@ -40,12 +42,13 @@ use siding_values::{
 pub use from::record_offset;
 pub use later_names::columns_known_to;
 pub use naming::column_name;
-pub use relation::row_type;
+pub use policies::columns_of_policy;
+pub use relation::{has_option, row_type};
 use scope::{Column, Item, Level, Place};
 
 use crate::host::forward_to_host;
 use crate::plan::{CommonTable, Node, Plan, Slot, SlotInfo, Step, Subquery, is_volatile};
-use crate::{Host, OutputColumn, Parameters};
+use crate::{Host, Needs, OutputColumn, Parameters};
 
 /// How tall a plan may be. Every pass over it is recursive.
 const HEIGHT_LIMIT: usize = 2000;
@@ -99,6 +102,13 @@ pub struct Uses {
     pub calls: Calls,
     /// Kept only for a stored statement, which [has used](Parameters::used) something.
     pub operators: Operators,
+    pub needs: Needs,
+    /// [`Host::rights_version`] before anything was bound.
+    pub rights_version: u64,
+    /// The first table whose policies apply.
+    pub secured: Option<Arc<siding_tables::Table>>,
+    /// Why it must not run, though it can be prepared.
+    pub refusal: Option<Error>,
 }
 
 /// The types that the operands of a statement's own operators and INs have been given, by their places in its text.
@@ -151,6 +161,13 @@ pub struct Binder<'a> {
     unknown_columns: BTreeMap<Oid, usize>,
     /// Within how many views the names are that count as dependencies.
     depth_of_dependencies: usize,
+    /// See [`RelationNeeds::through`](crate::RelationNeeds::through).
+    through: Option<Oid>,
+    /// The tables whose policies are being bound, and what the parameters of the innermost stand for.
+    secured_tables: Vec<Oid>,
+    inputs_of_policy: Vec<Expr>,
+    /// While there is a list, each column that the text names is added to it, with its place.
+    named_columns: Option<Vec<(u32, Expr)>>,
 }
 
 impl Context for Binder<'_> {
@@ -201,7 +218,14 @@ impl<'a> Binder<'a> {
             compared: BTreeSet::new(),
             bytewise_slots: BTreeSet::new(),
             used: parameters.used.as_deref(),
-            uses: Uses::default(),
+            uses: Uses {
+                rights_version: host.rights_version(),
+                ..Uses::default()
+            },
+            through: None,
+            secured_tables: Vec::new(),
+            inputs_of_policy: Vec::new(),
+            named_columns: None,
             copies_left: Cell::new(COPY_ALLOWANCE),
             reread: Cell::new(0),
             in_named_window: false,
@@ -307,7 +331,10 @@ impl<'a> Binder<'a> {
         Ok(output)
     }
 
-    fn finish(self, output: Output) -> Result<Bound> {
+    fn finish(mut self, output: Output) -> Result<Bound> {
+        if self.uses.refusal.is_none() && !self.uses.needs.is_empty() {
+            self.uses.refusal = self.host.permit(&self.uses.needs).err();
+        }
         let (mut outputs, mut columns) = (Vec::new(), Vec::new());
         for column in output.columns {
             let expr = column.expr.settle(&self)?;
@@ -456,6 +483,9 @@ impl<'a> Binder<'a> {
     }
 
     fn parameter(&self, number: u32) -> Result<Expr> {
+        if let Some(input) = self.inputs_of_policy.get((number as usize).wrapping_sub(1)) {
+            return Ok(input.clone());
+        }
         let (number, mut types) = (number as usize, self.parameter_types.borrow_mut());
         if self.parameters.extensible && (types.len()..=PARAMETER_LIMIT).contains(&number) {
             types.resize(number, Type::UNKNOWN);

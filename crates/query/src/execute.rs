@@ -19,6 +19,7 @@ mod lock;
 mod look_up;
 mod measure;
 mod memo;
+mod row_checks;
 mod scan;
 mod search;
 mod sets;

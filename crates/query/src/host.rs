@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use siding_syntax::ast;
-use siding_tables::catalog::{Timing, Trigger, View};
+use siding_tables::catalog::{Policy, Timing, Trigger, View};
 use siding_tables::{Oid, Snapshot, Table, Transaction};
 use siding_values::{Context, Field, Function, Result, Type, Value};
 
-use crate::Memory;
+use crate::{Memory, Needs};
 
 /// The session. Its methods may run further statements, so none of them may hold a lock or a borrow for long.
 pub trait Host: Context {
@@ -18,6 +18,18 @@ pub trait Host: Context {
 
     /// The relation with this name in the search path, or 42P01.
     fn relation(&self, name: &ast::Name) -> Result<Relation>;
+
+    /// Stays the same for as long as the next three methods give the same answers.
+    fn rights_version(&self) -> u64;
+
+    /// Fails with 42501 unless the current role may do all this.
+    fn permit(&self, needs: &Needs) -> Result<()>;
+
+    /// Fails with 42501 if the name has a schema that the current role may not use.
+    fn permit_name(&self, name: &ast::Name) -> Result<()>;
+
+    /// If row-level security applies, the policies for the current role or, `through` a view, for its owner.
+    fn policies(&self, table: Oid, through: Option<Oid>) -> Option<Vec<Arc<Policy>>>;
 
     /// The type with this name and modifier, or 42704.
     fn data_type(&self, name: &ast::TypeName) -> Result<Type>;

@@ -21,7 +21,7 @@ use siding_values::{Expr, ExprKind, Text, Type, Volatility};
 pub use access::{Access, IndexRange, KeyBound, KeyValues, Probe, Search};
 pub use grouping::{Aggregate, AggregateCall, Frame, FrameBound, Window, WindowCall};
 pub use slots::{Slots, add_reads, reads_any, reads_only, substitute};
-pub use write::{Action, Arbiters, Clause, OnConflict, Recheck, Write, WriteTarget};
+pub use write::{Action, Arbiters, Clause, OnConflict, Recheck, RowCheck, Write, WriteTarget};
 
 use crate::VirtualRelation;
 
@@ -86,6 +86,9 @@ pub struct Node {
     pub stands_apart: bool,
     /// Whether the binder has put a query of WITH here. `FOR UPDATE` does not reach into those.
     pub is_named_query: bool,
+    /// Whether this is a [`Step::Filter`] whose input has rows that the query above must not learn of. Only conditions that can
+    /// neither fail nor tell what they are given may pass it.
+    pub is_barrier: bool,
 }
 
 /// What the planner expects of one run of a node. Costs are roughly microseconds.
@@ -394,6 +397,7 @@ impl Node {
             height,
             stands_apart: false,
             is_named_query: false,
+            is_barrier: false,
         }
     }
 
@@ -411,6 +415,13 @@ impl Node {
             self
         } else {
             self.then(Step::Filter(conditions))
+        }
+    }
+
+    pub fn barrier(self, conditions: Vec<Expr>) -> Self {
+        Self {
+            is_barrier: true,
+            ..self.then(Step::Filter(conditions))
         }
     }
 

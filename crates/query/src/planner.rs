@@ -11,6 +11,7 @@
 
 mod access;
 mod arbiters;
+mod barriers;
 mod conditions;
 mod defer;
 mod estimate;
@@ -122,10 +123,12 @@ impl Planner<'_> {
             Step::Filter(own) => {
                 let (volatile, stable): (Vec<_>, Vec<_>) =
                     own.iter().cloned().partition(|it| self.is_volatile(it));
-                self.filter(
-                    self.plan(&node.inputs[0], [stable, conditions].concat(), goal),
-                    volatile,
-                )
+                let (below, above) = match node.is_barrier {
+                    true => self.part_at_barrier(node, conditions),
+                    false => (conditions, Vec::new()),
+                };
+                let input = self.plan(&node.inputs[0], [stable, below].concat(), goal);
+                self.filter(self.filter(input, volatile), above)
             }
             Step::Join(join) => {
                 let is_volatile = join.conditions.iter().any(|it| self.is_volatile(it));

@@ -354,9 +354,22 @@ impl Prepared {
         self.bound.catalog.version()
     }
 
-    /// Whether it was bound against the schema that the transaction has now.
+    /// Whether it was bound against the schema that the transaction has now, and under the same rights.
     pub fn is_current(&self, host: &dyn Host) -> bool {
+        let uses = &self.bound.uses;
+        let needs_no_rights = uses.needs.is_empty() && uses.dependencies.is_empty();
         host.transaction().catalog().version() == self.bound.catalog.version()
+            && (needs_no_rights || host.rights_version() == uses.rights_version)
+    }
+
+    /// A table whose policies apply to it, if there is one.
+    pub fn secured_table(&self) -> Option<&Table> {
+        self.bound.uses.secured.as_deref()
+    }
+
+    /// Comes first in each way to run it or to show its plan. The verdict is as old as the binding.
+    fn check_permitted(&self) -> Result<()> {
+        self.bound.uses.refusal.clone().map_or(Ok(()), Err)
     }
 
     /// Whether a table that it reads has a partial index, which only a plan made for constants can use.
@@ -374,7 +387,8 @@ impl Prepared {
             parameters,
             hoisted: &self.bound.plan.hoisted,
         };
-        let (facts, mut plans) = (Facts::new(snapshot, &context), self.plans.lock());
+        let (mut facts, mut plans) = (Facts::new(snapshot, &context), self.plans.lock());
+        facts.hides_rows = self.secured_table().is_some();
         match plans.iter().position(|planned| planned.is_current(&facts)) {
             Some(place) => plans[..=place].rotate_right(1),
             None => {
@@ -416,6 +430,7 @@ impl Prepared {
 
     /// Starts the statement, once it is locked. Nothing is read or written until the first row is asked for.
     pub fn run(&self, host: &dyn Host, snapshot: Snapshot, parameters: Vec<Value>) -> Result<Rows> {
+        self.check_permitted()?;
         // An interrupt may have cut short the wait for a snapshot that has all rows.
         snapshot.check_interrupt()?;
         let locks = self.bound.uses.locks.iter();
@@ -441,6 +456,7 @@ impl Prepared {
         parameters: &[Value],
         snapshot: impl FnOnce() -> Snapshot,
     ) -> Result<Value> {
+        self.check_permitted()?;
         let plan = &self.bound.plan;
         if let (Step::Unit, [value], []) = (
             &plan.root.step,
@@ -471,12 +487,13 @@ impl Prepared {
         host: &dyn Host,
         snapshot: Snapshot,
         parameters: Vec<Value>,
-        options: ExplainOptions,
+        mut options: ExplainOptions,
     ) -> Result<Vec<String>> {
+        self.check_permitted()?;
         let start = Instant::now();
         let planned = self.plan(host, &snapshot, &parameters);
         let mut times = vec![("Planning Time", start.elapsed())];
-        let measurements = options.analyze.then(Rc::<Measurements>::default);
+        let mut measurements = options.analyze.then(Rc::<Measurements>::default);
         let mut counts = Vec::new();
         if options.analyze {
             let (start, before, mut row) = (Instant::now(), snapshot.keys_read(), Vec::new());
@@ -498,6 +515,10 @@ impl Prepared {
                 ("Keys Read", snapshot.keys_read() - before),
                 ("Stored Keys Passed", passed),
             ];
+        }
+        // Any count could tell of the hidden rows.
+        if self.secured_table().is_some() {
+            (options.costs, options.buffers, measurements) = (false, false, None);
         }
         Ok(Explainer {
             plan: &planned.plan,

@@ -21,6 +21,8 @@ pub struct Activity {
     /// The id by which locks know it.
     pub connection: u32,
     pub user: String,
+    /// The role that has logged in. A later one of the same name is another.
+    pub role: siding_tables::rights::RoleId,
     pub address: Option<SocketAddr>,
     pub server_address: Option<SocketAddr>,
     pub connected_at: i64,
@@ -52,6 +54,7 @@ impl Activity {
             process_id,
             secret: rand::random(),
             user: startup.login.name,
+            role: startup.login.role,
             address: startup.address,
             server_address: startup.server_address,
             connected_at: timestamp_now(),

@@ -13,6 +13,7 @@ mod lost_updates;
 mod priority;
 mod relations;
 mod removed;
+mod roles;
 mod rules;
 mod scopes;
 
@@ -20,10 +21,12 @@ use std::time::Duration;
 
 pub use labels::labels;
 pub use relations::{open, relation, relations, rows};
+pub use roles::ON_TABLETS;
 use siding_members::{CopyPolicy, LastFullDepot, Remains, Scopes, Terms};
 use siding_net::Effort;
 use siding_store::{Dot, Reached, ScopeId};
 use siding_tables::catalog::{Mode, ScopeRule};
+use siding_tables::rights::Privilege;
 use siding_tables::{Oid, RowId, TableLock, Wait, from_coded, from_members, from_store};
 use siding_values::{
     Body, Call, Context, Error, Library, NoSession, Result, Rows, Type, Value, bail, error,
@@ -44,6 +47,7 @@ pub fn declare(library: &mut Library) {
     history::declare(library);
     lost_updates::declare(library);
     priority::declare(library);
+    roles::declare(library);
     scopes::declare(library);
     let terms = format!(
         "scopes text[] = {ALL_SCOPES}, valid_for interval = 7 days, may_invite bool = false, may_change_schema bool = false"
@@ -411,10 +415,8 @@ fn tell_if_rule_waits(runner: &Runner, table: Oid) -> Result<()> {
 fn dismiss(call: &Call) -> Result<Value> {
     let runner = runner(call)?;
     runner.check_may_write("siding.dismiss()")?;
-    runner
-        .transaction
-        .dismiss(row_argument(call)?)
-        .map(Value::from)
+    let row = row_argument(call)?;
+    Ok((runner.may_settle_row(row, Privilege::Update)? && runner.transaction.dismiss(row)?).into())
 }
 
 /// The first argument, which is a row's id as `uuid` or as text.
@@ -520,7 +522,11 @@ fn row_id(id: RowId) -> Value {
 }
 
 fn check(call: &Call) -> Result<Rows> {
-    let found = runner(call)?.transaction.snapshot().check()?.into_iter();
+    let runner = runner(call)?;
+    if !runner.sees_all_rows() {
+        return Err(crate::roles::permission_denied("function", "check"));
+    }
+    let found = runner.transaction.snapshot().check()?.into_iter();
     call.rows(found.map(|found| {
         call.record(vec![
             found.object.into(),

@@ -1,7 +1,7 @@
 //! Whose code is running.
 //!
-//! Any role that may write, on any node that may change the schema, can put a trigger on a table or
-//! replace a function. That code then runs in other roles' sessions. It may read and write rows
+//! The owner of a table or of a function can put a trigger on it, or
+//! replace it. That code then runs in other roles' sessions. It may read and write rows
 //! there, but must not use that role's right to change roles or the fleet.
 //!
 //! So a node notes, in its own key space, who created each version of a function *here*, and a depot
@@ -41,7 +41,7 @@ impl Runner {
         let key = author_key(function);
         if !self.is_superuser() {
             self.transaction
-                .put_local(&key, self.current_user().into_bytes());
+                .put_local(&key, self.values().current_user.as_bytes().to_vec());
             return Ok(());
         }
         self.transaction.put_local(&key, SUPERUSER.into());

@@ -102,15 +102,13 @@ impl Runner {
         let oid = self
             .transaction
             .new_oid(ObjectKind::Collation, schema, &name)?;
-        self.transaction.define(
-            Definition::Collation(catalog::Collation {
-                oid,
-                schema,
-                name,
-                rules,
-            }),
-            self,
-        )
+        let collation = Definition::Collation(catalog::Collation {
+            oid,
+            schema,
+            name,
+            rules,
+        });
+        self.storing(collation, |it| self.transaction.define(it, self))
     }
 
     /// The OID of a collation that is to be changed or dropped.

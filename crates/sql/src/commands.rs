@@ -6,6 +6,7 @@ use std::sync::Arc;
 use siding_query::{ExplainOptions, OutputColumn};
 use siding_syntax::ast::{self, Discard, NamedOption, OptionValue, Statement, TransactionControl};
 use siding_tables::catalog::{Deferral, Relation, TEMPORARY_SCHEMA};
+use siding_tables::rights::Privilege;
 use siding_tables::{Oid, TableLock, Wait};
 use siding_values::{Error, Result, Type, Value, bail, error};
 
@@ -383,14 +384,13 @@ impl Runner {
 
     fn lock(&self, tables: &[ast::Name], mode: TableLock, no_wait: bool) -> Result<()> {
         self.needs_block("LOCK TABLE").map_or(Ok(()), Err)?;
-        if mode != TableLock::AccessShare {
-            self.check_role_may_write("LOCK TABLE")?;
-        }
         let wait = if no_wait { Wait::Fail } else { Wait::Block };
         for name in tables {
+            self.check_any_on_name(name, privileges_to_lock(mode))?;
             let relation = self
                 .lock_relation(name, mode, wait)?
                 .ok_or_else(|| undefined_relation(name))?;
+            self.check_any(relation.oid(), privileges_to_lock(mode))?;
             self.lock_sources(relation.oid(), mode, wait)?;
         }
         Ok(())
@@ -411,6 +411,8 @@ impl Runner {
                     _ => false,
                 };
                 if is_lockable && seen.insert(source) {
+                    let through = (!siding_query::has_option(view, "security_invoker")).then_some(locked);
+                    self.check_any_through(through, source, privileges_to_lock(mode))?;
                     self.transaction.lock_table(source, mode, wait)?;
                     waiting.push(source);
                 }
@@ -491,6 +493,7 @@ impl Runner {
     fn reindex(&self, target: &ast::ReindexTarget) -> Result<()> {
         match target {
             ast::ReindexTarget::Index(name) | ast::ReindexTarget::Table(name) => {
+                self.check_owner_of_relation(name)?;
                 self.check_names(&[(name.clone(), Vec::new())])?
             }
             ast::ReindexTarget::Schema(name) => {
@@ -508,6 +511,16 @@ impl Runner {
             notice.with_hint("SELECT * FROM siding.check() compares every index with its rows."),
         );
         Ok(())
+    }
+}
+
+/// A lock takes one of these.
+fn privileges_to_lock(mode: TableLock) -> &'static [Privilege] {
+    use Privilege::*;
+    match mode {
+        TableLock::AccessShare => &[Select],
+        TableLock::RowExclusive => &[Insert, Update, Delete, Truncate],
+        _ => &[Update, Delete, Truncate],
     }
 }
 

@@ -108,7 +108,9 @@ impl Runner {
                         "COPY into a view with triggers is not supported"
                     );
                 }
+                self.check_may_name(table)?;
                 let table = self.lock_table(table, TableLock::RowExclusive)?;
+                self.check_may_copy_into(&table, &copied_columns(&table, columns)?)?;
                 self.catalog().require_readable(table.oid, true)?;
                 self.transaction.note_write_attempt(table.oid);
                 // Stable functions in defaults, checks and triggers see none of the rows that are being copied.

@@ -7,20 +7,23 @@
 mod advice;
 mod aggregate;
 mod alter;
+mod authorize;
 mod bound_body;
 mod citext;
 mod column;
 mod constraint;
 mod default_arguments;
-mod definer;
 mod dependency;
 mod expression;
+mod grant;
 mod index;
 mod inline;
 mod literals;
 mod materialized;
 mod naming;
 mod object;
+mod owner;
+mod policy;
 mod recheck;
 mod rename;
 mod routine;
@@ -36,6 +39,7 @@ use std::borrow::Cow;
 pub use bound_body::statements;
 pub use citext::CitextMode;
 pub use dependency::contents_of_schema;
+pub use object::{noun_of, noun_of_routine};
 pub use routine::with_arguments;
 use siding_syntax::ast::{self, Definition as Written};
 use siding_tables::catalog::{Definition, ObjectKind, Schema, TEMPORARY_SCHEMA};
@@ -116,6 +120,7 @@ impl Runner {
             ast::Object::Relation(_, table)
             | ast::Object::Column { table, .. }
             | ast::Object::Constraint { table, .. }
+            | ast::Object::Policy { table, .. }
             | ast::Object::Trigger { table, .. } => self.names_temporary_relation(table),
             _ => false,
         }
@@ -134,6 +139,7 @@ impl Runner {
         inputs: Inputs,
         tag: Cow<'static, str>,
     ) -> Result<Cow<'static, str>> {
+        self.authorize(statement)?;
         match statement {
             Written::CreateTable(create) => self.create_table(create),
             Written::CreateTableAs(create) => {
@@ -160,10 +166,9 @@ impl Runner {
                 owner,
                 if_not_exists,
             } => {
-                let name = name
-                    .clone()
-                    .or_else(|| owner.as_ref().map(|owner| self.role_name(owner)));
-                self.create_schema(&name.unwrap_or_default(), *if_not_exists)
+                let named = owner.as_ref().map(|owner| self.role_name(owner));
+                let name = name.clone().or(named).unwrap_or_default();
+                self.create_schema(&name, owner.as_ref(), *if_not_exists)
             }
             Written::CreateEnum { name, labels } => self.create_enum(name, labels),
             Written::AlterEnum { name, action } => self.alter_enum(name, action),
@@ -206,9 +211,9 @@ impl Runner {
                 if_exists,
             } => self.keeping_bound_bodies(|| self.set_schema(object, schema, *if_exists)),
             Written::SetOwner {
-                object: ast::Object::Database(_),
-                ..
-            } => Ok(()),
+                object: object @ ast::Object::Database(_),
+                owner,
+            } => self.set_owner(self.find_object(object)?, owner),
             Written::SetOwner { object, owner } => self.set_owner(self.object(object)?, owner),
             Written::Comment { object, text } => self.comment(object, text.as_deref()),
             Written::SecurityLabel {
@@ -217,7 +222,7 @@ impl Runner {
                 label,
             } => self.security_label(provider.as_deref(), object, label.as_deref()),
             Written::CreateRole { name, options } => self.create_role(name, options),
-            Written::AlterRole { role, options } => self.alter_role(&self.role_name(role), options),
+            Written::AlterRole { role, options } => self.alter_role(role, options),
             Written::SetDefault {
                 database,
                 role,
@@ -225,14 +230,22 @@ impl Runner {
             } => self.set_default(database.as_deref(), role.as_ref(), setting.as_ref()),
             Written::DropRole { roles, if_exists } => roles
                 .iter()
-                .try_for_each(|role| self.drop_role(&self.role_name(role), *if_exists)),
+                .try_for_each(|role| self.drop_role(role, *if_exists)),
             Written::Grant(grant) => self.grant(grant),
             Written::GrantRole {
                 roles,
                 members,
                 revoke,
-                ..
-            } => self.grant_roles(roles, members, *revoke),
+                admin_option,
+            } => self.grant_roles(roles, members, *revoke, *admin_option),
+            Written::ReassignOwned { roles, heir } => self.reassign_owned(roles, heir),
+            Written::DropOwned { roles, cascade } => self.drop_owned(roles, *cascade),
+            Written::CreatePolicy {
+                policy,
+                command,
+                is_permissive,
+            } => self.create_policy(policy, *command, *is_permissive),
+            Written::AlterPolicy(policy) => self.alter_policy(policy),
             Written::RefreshMaterializedView {
                 name,
                 with_data,
@@ -240,13 +253,14 @@ impl Runner {
             } => self.refresh(name, *with_data, *concurrently),
             Written::CreateComposite { name, fields } => self.create_composite(name, fields),
         }?;
+        self.settle_owners_of_sequences()?;
         Ok(tag)
     }
 
     /// Stores a new or changed definition.
     fn store(&self, definition: Definition) -> Result<()> {
         self.recording_bodies(definition.oid(), || {
-            self.transaction.define(definition, self)
+            self.storing(definition, |it| self.transaction.define(it, self))
         })
     }
 
@@ -272,7 +286,7 @@ impl Runner {
         Ok(())
     }
 
-    fn create_schema(&self, name: &str, if_not_exists: bool) -> Result<()> {
+    fn create_schema(&self, name: &str, owner: Option<&ast::Role>, if_not_exists: bool) -> Result<()> {
         if let Err(error) = self.check_schema_name(name) {
             return self.fail_or_skip(error, if_not_exists && self.schema_oid(name).is_some());
         }
@@ -280,17 +294,17 @@ impl Runner {
         self.store(Definition::Schema(Schema {
             oid,
             name: name.to_owned(),
-        }))
+        }))?;
+        owner.map_or(Ok(()), |owner| self.set_owner(oid, owner))
     }
 }
 
-/// Roles and temporary tables belong to one node.
+/// Temporary tables belong to one node. A statement about roles tells by itself if an earlier commit has done its work.
 fn may_concern_peers(statement: &Written) -> bool {
     match statement {
         Written::CreateTable(create) => create.persistence != ast::Persistence::Temporary,
         Written::CreateTableAs(create) => create.persistence != ast::Persistence::Temporary,
         Written::CreateRole { .. } | Written::DropRole { .. } | Written::GrantRole { .. } => false,
-        // Privileges on single objects are not stored, so no earlier commit can have done its work.
         Written::Grant(_) => false,
         _ => true,
     }
@@ -349,7 +363,7 @@ fn tag(statement: &Written) -> Cow<'static, str> {
         Written::CreateRole { .. } => "CREATE ROLE",
         Written::SetDefault { role: None, .. } => "ALTER DATABASE",
         Written::AlterRole { .. } | Written::SetDefault { .. } => "ALTER ROLE",
-        Written::Grant(grant) if grant.target == ast::GrantTarget::Future => {
+        Written::Grant(grant) if matches!(grant.target, ast::GrantTarget::Future { .. }) => {
             "ALTER DEFAULT PRIVILEGES"
         }
         Written::DropRole { .. } => "DROP ROLE",
@@ -357,6 +371,10 @@ fn tag(statement: &Written) -> Cow<'static, str> {
         Written::Grant(_) => "GRANT",
         Written::GrantRole { revoke: true, .. } => "REVOKE ROLE",
         Written::GrantRole { .. } => "GRANT ROLE",
+        Written::ReassignOwned { .. } => "REASSIGN OWNED",
+        Written::DropOwned { .. } => "DROP OWNED",
+        Written::CreatePolicy { .. } => "CREATE POLICY",
+        Written::AlterPolicy(_) => "ALTER POLICY",
     };
     fixed.into()
 }

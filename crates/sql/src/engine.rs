@@ -8,10 +8,12 @@ use parking_lot::Mutex;
 use siding_net::Network;
 use siding_query::MemoryPool;
 use siding_tables::Database;
+use siding_tables::rights::{DATABASE, Kind, Privilege, RoleId, Topic};
 use siding_values::{Result, bail, error, timestamp_now};
 
 use crate::activity::Activity;
 use crate::logins::Logins;
+use crate::roles::Authority;
 use crate::unattended::Unattended;
 use crate::{Login, Notification, Session, Verifier};
 
@@ -63,7 +65,7 @@ impl Engine {
     ) -> Result<Arc<Self>> {
         let started_at = timestamp_now();
         let engine = Arc::new(Self {
-            logins: Logins::open(Arc::clone(database.store()))?,
+            logins: Logins::open(Arc::clone(&database), Arc::clone(&network))?,
             database,
             network,
             database_name: database_name.to_owned(),
@@ -80,6 +82,7 @@ impl Engine {
             .database
             .start_upkeep(Arc::new(Unattended::new(Arc::downgrade(&engine))))?;
         crate::merges::announce(&engine);
+        crate::roles::upkeep::start(&engine);
         Ok(engine)
     }
 
@@ -90,12 +93,12 @@ impl Engine {
 
     /// The login with this name.
     pub fn login(&self, name: &str) -> Result<Option<Login>> {
-        Ok(self.logins.roles().get(name).map(|role| role.login()))
+        self.logins.login(name)
     }
 
     /// The login with this name, if this is its password. It takes as long for a name that is unknown.
     pub fn check_password(&self, name: &str, password: &str) -> Option<Login> {
-        let login = self.logins.roles().get(name).map(|role| role.login());
+        let login = self.logins.login(name).ok().flatten();
         Verifier::fits(
             login.as_ref().and_then(|login| login.verifier.as_ref()),
             password,
@@ -105,13 +108,9 @@ impl Engine {
 
     /// Some superuser, for the node's own queries.
     pub fn administrator(&self) -> Login {
-        self.logins
-            .roles()
-            .values()
-            .find(|role| role.superuser)
-            .cloned()
-            .unwrap_or_default()
-            .login()
+        let rights = self.logins.rights();
+        let name = crate::roles::administrator(&rights).and_then(|it| rights.name(it));
+        name.and_then(|it| self.login(it).ok()?).unwrap_or_default()
     }
 
     pub fn database_name(&self) -> &str {
@@ -120,7 +119,7 @@ impl Engine {
 
     /// Whether any login was ever created.
     pub fn has_logins(&self) -> bool {
-        !self.logins.roles().is_empty()
+        self.logins.has_own_roles()
     }
 
     /// Creates an administrator's login, or sets its password if it exists.
@@ -171,13 +170,15 @@ impl Engine {
         let process_id = activity.process_id;
         // Only now that the session is listed would a DROP ROLE end it.
         self.check_unchanged(&proven)
+            .and_then(|()| self.check_may_connect(&proven))
             .and_then(|()| Session::new(Arc::clone(self), connection, activity, &parameters))
             .inspect_err(|_| self.disconnect(process_id))
     }
 
     /// Fails if the login was dropped, or given another password, while its client was logging in.
     fn check_unchanged(&self, proven: &Login) -> Result<()> {
-        if self.login(&proven.name)?.and_then(|it| it.verifier) != proven.verifier {
+        let now = self.login(&proven.name)?.unwrap_or_default();
+        if (now.role, &now.verifier) != (proven.role, &proven.verifier) {
             bail!(
                 INVALID_PASSWORD,
                 "password authentication failed for user \"{}\"",
@@ -187,10 +188,27 @@ impl Engine {
         Ok(())
     }
 
-    /// Sessions know their login by its name, so none may outlive it.
-    pub(crate) fn end_sessions_of(&self, login: &str) {
+    fn check_may_connect(&self, login: &Login) -> Result<()> {
+        let authority = Authority::of_role(self.logins.rights(), login.role);
+        if authority.is_superuser {
+            return Ok(());
+        } else if !authority.holds(DATABASE, Kind::Database, Privilege::Connect) {
+            let name = &self.database_name;
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for database \"{name}\"");
+        }
+        let sessions = self.activities().into_iter().filter(|it| it.role == login.role);
+        let limit = authority.rights.limit(login.role, &Topic::ConnectionLimit);
+        if limit.is_some_and(|limit| sessions.count() as i64 > limit) {
+            let name = &login.name;
+            bail!(TOO_MANY_CONNECTIONS, "too many connections for role \"{name}\"");
+        }
+        Ok(())
+    }
+
+    /// Ends those whose login is one of the roles that have been dropped.
+    pub(crate) fn end_sessions(&self, is_dropped: impl Fn(RoleId) -> bool) {
         for activity in self.sessions.lock().by_process_id.values() {
-            if activity.user == login {
+            if is_dropped(activity.role) {
                 activity.terminate();
             }
         }

@@ -259,14 +259,12 @@ impl Runner {
         )?;
         self.check_no_namesakes(available, schema)?;
         let oid = self.transaction.new_oid(ObjectKind::Extension, 0, name)?;
-        self.transaction.define(
-            Definition::Extension(Extension {
-                oid,
-                schema,
-                name: name.to_owned(),
-            }),
-            self,
-        )?;
+        let extension = Definition::Extension(Extension {
+            oid,
+            schema,
+            name: name.to_owned(),
+        });
+        self.storing(extension, |it| self.transaction.define(it, self))?;
         self.transaction
             .set_comment(oid, 0, Some(available.comment.to_owned()))
     }

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use siding_tables::catalog::Relation;
 use siding_tables::catalog::TEMPORARY_SCHEMA;
+use siding_tables::rights::{Attribute, Privilege, SIGNAL_BACKEND};
 use siding_tables::{AdvisoryKey, Oid, Wait};
 use siding_values::{Call, Context, Library, Result, Value, bail, error, quote_identifier};
 
@@ -51,7 +52,7 @@ fn declare_session(library: &mut Library) {
         .stable();
     library
         .scalar("current_user() -> name", |call| {
-            Ok(Value::text(runner(call)?.shown_user()))
+            Ok(Value::text(runner(call)?.current_user()))
         })
         .stable();
     library
@@ -251,9 +252,13 @@ fn signal(call: &Call, send: fn(&Activity)) -> Result<Value> {
         ));
         return Ok(false.into());
     };
-    if !runner.acts_as(&target.user) {
+    let authority = runner.authority();
+    if target.role != authority.role {
         let action = "signal the session of another role";
-        runner.check_superuser(action)?;
+        let is_allowed = authority.inherits(target.role) || authority.inherits(SIGNAL_BACKEND);
+        if !is_allowed || authority.rights.has(target.role, Attribute::Superuser) {
+            runner.check_superuser(action)?;
+        }
         runner.foreign_if(call.function.is_in_stored_sql, || {
             runner.check_own_code(action)
         })?;
@@ -323,6 +328,9 @@ fn check_may_change(call: &Call, command: &str) -> Result<()> {
 }
 
 fn next_value(call: &Call) -> Result<Value> {
+    if !siding_query::is_implied(call.function) {
+        runner(call)?.check_any(sequence(call)?, &[Privilege::Usage, Privilege::Update])?;
+    }
     check_may_change(call, "nextval()")?;
     runner(call)?
         .transaction
@@ -343,6 +351,9 @@ fn current_value(call: &Call, sequence: Option<Oid>) -> Result<Value> {
         )
     };
     let current = runner.session.connection.current_value(sequence);
+    if let Some(sequence) = sequence.or(current.map(|it| it.0)) {
+        runner.check_any(sequence, &[Privilege::Select, Privilege::Usage])?;
+    }
     current
         .filter(|(oid, _)| runner.catalog().sequence(*oid).is_some())
         .map(|(_, value)| value.into())
@@ -350,6 +361,7 @@ fn current_value(call: &Call, sequence: Option<Oid>) -> Result<Value> {
 }
 
 fn last_value(call: &Call) -> Result<Value> {
+    runner(call)?.check_any(sequence(call)?, &[Privilege::Select, Privilege::Usage])?;
     let (last_value, is_called) = runner(call)?
         .transaction
         .sequence_position(sequence(call)?)?;
@@ -357,6 +369,7 @@ fn last_value(call: &Call) -> Result<Value> {
 }
 
 fn set_value(call: &Call, is_called: bool) -> Result<Value> {
+    runner(call)?.check_any(sequence(call)?, &[Privilege::Update])?;
     check_may_change(call, "setval()")?;
     runner(call)?
         .transaction

@@ -1,223 +1,123 @@
-//! Who may connect to this node.
+//! Where roles and privileges are kept, and who may connect to this node.
 //!
-//! Roles belong to the node, and are kept in the store's local key space as one value. A password is kept only as a
-//! SCRAM verifier, from which it cannot be recovered.
-//!
-//! A damaged database is replaced by what can be read of it, which may be an earlier value: a dropped login would be
-//! back. So spare copies are kept in two files, and count if the database has been replaced since they were written.
-//! They also count if they have a later edition, since a database can lose its last commits and be kept.
-//! If both are lost as well, nothing says which logins were dropped, and so none is kept.
-//!
-//! ```text
-//! | BLAKE3 of the rest: 32 | the database's replacement number: 8 | the edition |
-//! ```
+//! Each [fact](Fact) belongs to one [`Layer`], by what it mentions. The node's rights are the fleet's with its own laid over them.
 
-use std::collections::BTreeMap;
-use std::num::NonZeroU32;
+mod edition;
+mod secrets;
+mod verifier;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use aws_lc_rs::{constant_time, digest, hmac, pbkdf2};
-use base64::prelude::{BASE64_STANDARD, Engine as _};
 use parking_lot::{Mutex, RwLock};
-use serde::{Deserialize, Serialize};
-use siding_store::Store;
-use siding_tables::Transaction;
-use siding_values::{Error, Result, bail};
+use siding_net::Network;
+use siding_store::NodeId;
+use siding_tables::catalog::is_temporary;
+use siding_tables::rights::{
+    ADMINISTRATOR, Attribute, Fact, Rights, RightsChange, RoleId, Subject, Topic, Value,
+    ids_for_role, is_fleets_role, is_own_role,
+};
+use siding_tables::{Database, Transaction, from_members};
+use siding_values::{Result, bail, timestamp_now};
 
-const KEY: &[u8] = b"sql/roles";
+use edition::Edition;
+use secrets::Keyring;
+pub use secrets::Secret;
+pub use verifier::Verifier;
 
-/// The local key with the database's replacement number when its roles were last known to be the latest.
-const SOUND_UNDER: &[u8] = b"sql/roles-sound-under";
-
-/// Files in the node's folder, in the order in which they are written.
-const SPARES: [&str; 2] = ["logins", "logins.copy"];
-
-/// PostgreSQL's choice. Clients do this work at every connection.
-const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).expect("it is not zero");
-
-/// One of the node's logins.
-#[derive(Clone, Debug)]
+/// A role, as a client that wants to connect meets it.
+#[derive(Clone, Debug, Default)]
 pub struct Login {
     pub name: String,
-    /// `None` for a role that has no password or may not log in.
+    pub role: RoleId,
+    /// `None` for a role that has no valid password, or may not log in on this node.
     pub verifier: Option<Verifier>,
 }
 
-/// What SCRAM-SHA-256 needs to check a password, without the password (RFC 5802).
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Verifier {
-    pub iterations: u32,
-    pub salt: Vec<u8>,
-    pub stored_key: [u8; 32],
-    pub server_key: [u8; 32],
+/// Who keeps a fact.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Layer {
+    /// It is about a temporary object.
+    Session,
+    /// It mentions one of the node's own roles.
+    Node,
+    Fleet,
 }
 
-/// A role. Each may read all that the node holds.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Role {
-    pub oid: u32,
-    pub name: String,
-    pub verifier: Option<Verifier>,
-    pub can_login: bool,
-    /// It may do anything, administration of the fleet and of roles included.
-    pub superuser: bool,
-    /// It may write rows and change the schema.
-    pub writes: bool,
-    /// What `ALTER ROLE .. SET` has set.
-    pub settings: BTreeMap<String, String>,
+impl Layer {
+    pub fn of(fact: &Fact) -> Self {
+        // What is granted to the first login, or by it, is every node's first login's.
+        let is_known_only_here = |role| role != ADMINISTRATOR && is_own_role(role);
+        let is_own = match (fact.subject, &fact.topic) {
+            (Subject::Object(object), _) if is_temporary(object) => return Self::Session,
+            (
+                subject,
+                &Topic::Grant {
+                    grantee, grantor, ..
+                },
+            ) => {
+                matches!(subject, Subject::Role(role) if is_known_only_here(role))
+                    || is_known_only_here(grantee)
+                    || is_known_only_here(grantor)
+            }
+            (_, &Topic::MemberOf(group)) if is_own_role(group) => true,
+            (Subject::Role(role), _) => is_own_role(role),
+            (Subject::Object(_), _) => false,
+        };
+        if is_own { Self::Node } else { Self::Fleet }
+    }
 }
 
-pub type Roles = BTreeMap<String, Role>;
-
-/// The creation, alteration or dropping of a role.
+/// What a transaction has stated.
 #[derive(Clone)]
-pub struct RoleChange {
-    pub name: String,
-    pub before: Option<Role>,
-    pub after: Option<Role>,
+pub struct Change {
+    pub fact: Fact,
+    /// What it saw on that topic.
+    pub before: Option<Value>,
 }
 
-impl RoleChange {
-    pub fn apply(self, roles: &mut Roles) {
-        match self.after {
-            Some(role) => roles.insert(self.name, role),
-            None => roles.remove(&self.name),
-        };
-    }
+/// The id for a new role.
+pub fn free_id(rights: &Rights, name: &str, is_fleets: bool) -> RoleId {
+    let mut ids = ids_for_role(name, is_fleets);
+    ids.find(|id| rights.topics(Subject::Role(*id)).next().is_none())
+        .expect("there are more ids than roles")
 }
 
-impl Role {
-    pub fn login(&self) -> Login {
-        Login {
-            name: self.name.clone(),
-            verifier: self.verifier.clone().filter(|_| self.can_login),
-        }
-    }
-
-    /// All but the OID, which is settled at the commit.
-    fn terms(&self) -> Self {
-        Self {
-            oid: 0,
-            ..self.clone()
-        }
-    }
-
-    /// An OID that none of these has. The first is that of PostgreSQL's first superuser, and the rest are below those
-    /// of the schema's objects.
-    pub fn free_oid(roles: &Roles) -> u32 {
-        roles
-            .values()
-            .map(|role| role.oid.max(15_100) + 1)
-            .max()
-            .unwrap_or(10)
-    }
-}
-
-impl std::fmt::Debug for Verifier {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str("Verifier")
-    }
-}
-
-impl Verifier {
-    /// From a password, or from a verifier that the client has worked out itself, as psql's `\password` does.
-    pub(crate) fn new(password: &str) -> Self {
-        Self::parse(password).unwrap_or_else(|| {
-            Self::derive(password, rand::random::<[u8; 16]>().to_vec(), ITERATIONS)
-        })
-    }
-
-    /// Whether `password` is the one of `verifier`. With none, the same work is done for nothing.
-    pub(crate) fn fits(verifier: Option<&Self>, password: &str) -> bool {
-        let iterations = verifier
-            .and_then(|verifier| NonZeroU32::new(verifier.iterations))
-            .unwrap_or(ITERATIONS);
-        let given = Self::derive(
-            password,
-            verifier
-                .map(|verifier| verifier.salt.clone())
-                .unwrap_or_default(),
-            iterations,
-        );
-        verifier.is_some_and(|it| {
-            constant_time::verify_slices_are_equal(&it.stored_key, &given.stored_key).is_ok()
-        })
-    }
-
-    fn derive(password: &str, salt: Vec<u8>, iterations: NonZeroU32) -> Self {
-        let password = stringprep::saslprep(password).unwrap_or(password.into());
-        let mut salted = [0; 32];
-        pbkdf2::derive(
-            pbkdf2::PBKDF2_HMAC_SHA256,
-            iterations,
-            &salt,
-            password.as_bytes(),
-            &mut salted,
-        );
-        let sign = |label: &[u8]| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &salted), label);
-        let mut verifier = Self {
-            iterations: iterations.get(),
-            salt,
-            stored_key: [0; 32],
-            server_key: [0; 32],
-        };
-        verifier.stored_key.copy_from_slice(
-            digest::digest(&digest::SHA256, sign(b"Client Key").as_ref()).as_ref(),
-        );
-        verifier
-            .server_key
-            .copy_from_slice(sign(b"Server Key").as_ref());
-        verifier
-    }
-
-    /// Reads `SCRAM-SHA-256$iterations:salt$stored key:server key`.
-    fn parse(text: &str) -> Option<Self> {
-        let parts: Vec<&str> = text
-            .strip_prefix("SCRAM-SHA-256$")?
-            .split([':', '$'])
-            .collect();
-        let [iterations, salt, stored_key, server_key] = parts[..] else {
-            return None;
-        };
-        let decode = |text| BASE64_STANDARD.decode(text).ok();
-        Some(Self {
-            iterations: iterations.parse().ok()?,
-            salt: decode(salt)?,
-            stored_key: decode(stored_key)?.try_into().ok()?,
-            server_key: decode(server_key)?.try_into().ok()?,
-        })
-    }
-}
-
-/// The roles as one change has left them.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
-struct Edition {
-    roles: Roles,
-    /// Counts the changes.
-    number: u64,
-}
-
-impl Edition {
-    /// The one that follows the stored one.
-    fn next(store: &Store, roles: Roles) -> Result<Self> {
-        let number = read(store)?.number + 1;
-        Ok(Self { roles, number })
-    }
-}
-
-/// The node's roles, in memory and on disk.
+/// The node's rights, in memory and on disk.
 pub struct Logins {
-    store: Arc<Store>,
-    roles: RwLock<Arc<Roles>>,
+    database: Arc<Database>,
+    network: Arc<Network>,
+    known: RwLock<Known>,
     /// Held while a change is written, so that readers need not wait for the disk.
     writing: Mutex<()>,
 }
 
+struct Known {
+    own: Arc<[Fact]>,
+    /// The fleet's rights of this version, with `own`.
+    all: (u64, Arc<Rights>),
+}
+
+fn with_facts(rights: &Rights, facts: &[Fact]) -> Arc<Rights> {
+    let mut all = rights.clone();
+    facts.iter().for_each(|it| all.state(it.clone()));
+    Arc::new(all)
+}
+
+impl Known {
+    fn new(own: Arc<[Fact]>, database: &Database) -> Self {
+        let fleet = Arc::clone(Database::rights_of(&database.store().snapshot()));
+        let all = (fleet.version(), with_facts(&fleet, &own));
+        Self { own, all }
+    }
+}
+
 impl Logins {
-    pub fn open(store: Arc<Store>) -> Result<Self> {
-        let edition = match edition_after_damage(&store)? {
+    pub fn open(database: Arc<Database>, network: Arc<Network>) -> Result<Self> {
+        let store = database.store();
+        let edition = match edition::edition_after_damage(store)? {
             Some(edition) => {
-                match write(&store, &edition) {
+                match edition::write(store, &edition) {
                     // The next start tries again.
                     Err(error) if error.is_bad_disk() => {}
                     written => written.map_err(siding_tables::from_store)?,
@@ -225,33 +125,93 @@ impl Logins {
                 edition
             }
             None => {
-                let edition = read(&store)?;
-                keep_spare(&store, &edition);
+                let edition = edition::read(store)?;
+                edition::keep_spare(store, &edition);
                 edition
             }
         };
         Ok(Self {
-            roles: RwLock::new(Arc::new(edition.roles)),
-            store,
+            known: RwLock::new(Known::new(edition.facts.into(), &database)),
+            database,
+            network,
             writing: Mutex::new(()),
         })
     }
 
-    pub fn roles(&self) -> Arc<Roles> {
-        Arc::clone(&self.roles.read())
+    /// The newest.
+    pub fn rights(&self) -> Arc<Rights> {
+        let version = Database::rights_of(&self.database.store().snapshot()).version();
+        if let (known, all) = &self.known.read().all
+            && *known >= version
+        {
+            return Arc::clone(all);
+        }
+        let mut known = self.known.write();
+        if known.all.0 < version {
+            *known = Known::new(Arc::clone(&known.own), &self.database);
+        }
+        Arc::clone(&known.all.1)
     }
 
-    /// Commits a transaction and its changes to roles in one step.
+    /// Another version of the fleet's rights, with the node's own facts.
+    pub fn with_own(&self, fleet: &Rights) -> Arc<Rights> {
+        with_facts(fleet, &self.known.read().own)
+    }
+
+    pub fn login(&self, name: &str) -> Result<Option<Login>> {
+        let rights = self.rights();
+        let Some(role) = rights.role_named(name) else {
+            return Ok(None);
+        };
+        let until = rights.limit(role, &Topic::ValidUntil);
+        let is_valid = until.is_none_or(|it| timestamp_now() <= it);
+        let verifier = if !is_valid || !rights.has(role, Attribute::Login) {
+            None
+        } else if is_fleets_role(role) && !self.own_role()?.is_some_and(|it| it.is_depot()) {
+            secrets::published(&rights, role)
+        } else {
+            self.verifiers(&rights)(role)
+        };
+        Ok(Some(Login {
+            name: name.to_owned(),
+            role,
+            verifier,
+        }))
+    }
+
+    /// Gives each role's verifier, if this node can read it.
+    pub fn verifiers<'r>(&self, rights: &'r Rights) -> impl Fn(RoleId) -> Option<Verifier> + 'r {
+        let keyring = self.keyring(rights);
+        move |role| keyring.verifier(rights, role)
+    }
+
+    fn keyring(&self, rights: &Rights) -> Keyring {
+        Keyring::of(self.database.store().key(), rights)
+    }
+
+    fn own_role(&self) -> Result<Option<siding_store::NodeRole>> {
+        let own = self.network.membership().roster().local();
+        Ok(own.map_err(from_members)?.map(|it| it.role()))
+    }
+
+    /// This node and the other depots in good standing.
+    fn depots(&self) -> Result<BTreeSet<NodeId>> {
+        let mut directory = self.network.membership().directory().map_err(from_members)?;
+        let census = directory.census();
+        let standing = census.all_depots().filter(|it| directory.is_standing(*it));
+        Ok(standing.chain([self.database.store().node()]).collect())
+    }
+
+    /// Commits a transaction, and what it has stated for the node and for the fleet, in one step.
     ///
-    /// It fails if another has changed one of those roles meanwhile. Otherwise a user could keep a change of password
-    /// open, and by committing it take back rights that had been taken away.
+    /// It fails if another has changed one of those topics meanwhile, since this one did not know what it would replace.
     ///
-    /// `end_sessions` is called with each dropped role, before anybody can read the new roles.
+    /// `end_sessions` is called with each of the node's own roles that is dropped, before anybody can read the new rights.
     pub fn commit(
         &self,
         transaction: &Transaction,
-        changes: Vec<RoleChange>,
-        end_sessions: impl Fn(&str),
+        changes: Vec<Change>,
+        end_sessions: impl Fn(RoleId),
     ) -> Result<()> {
         if changes.is_empty() {
             return transaction.commit();
@@ -262,138 +222,118 @@ impl Logins {
         let _writing = self.writing.lock();
         // Or a strict node would refuse such transactions one after another, each at its own time-out.
         transaction.note_wait(began.elapsed());
-        let mut roles = Roles::clone(&self.roles());
-        let mut dropped = Vec::new();
-        for mut change in changes {
-            if roles.get(&change.name).map(Role::terms) != change.before.as_ref().map(Role::terms) {
-                bail!(
-                    SERIALIZATION_FAILURE,
-                    "role \"{}\" was changed by another transaction",
-                    change.name
-                );
-            }
-            let oid = roles
-                .get(&change.name)
-                .map_or_else(|| Role::free_oid(&roles), |role| role.oid);
-            match &mut change.after {
-                Some(role) => role.oid = oid,
-                None => dropped.push(change.name.clone()),
-            }
-            change.apply(&mut roles);
+        let rights = self.rights();
+        let (own, fleets): (Vec<_>, Vec<_>) = last_statements(changes, &rights)?
+            .into_iter()
+            .partition(|it| Layer::of(it) == Layer::Node);
+        if !fleets.is_empty() {
+            transaction.change_rights(self.change_of_fleet(fleets, &rights)?);
         }
-        let edition = Edition::next(&self.store, roles)?;
-        let outcome = transaction.commit_with(KEY, encode(&edition));
+        if own.is_empty() {
+            return transaction.commit();
+        }
+
+        let dropped = Vec::from_iter(own.iter().filter_map(|it| match (it.subject, &it.topic) {
+            (Subject::Role(role), Topic::Dropped) => Some(role),
+            _ => None,
+        }));
+        let (store, old) = (self.database.store(), Arc::clone(&self.known.read().own));
+        let next = Edition::next(store, &old, own)?;
+        let outcome = transaction.commit_with(edition::KEY, next.encode());
         // In strict mode, a commit can have happened in spite of an error.
-        if read(&self.store)? == edition {
-            keep_spare(&self.store, &edition);
-            let mut published = self.roles.write();
-            for name in &dropped {
-                end_sessions(name);
-            }
-            *published = Arc::new(edition.roles);
+        if edition::read(store)? == next {
+            edition::keep_spare(store, &next);
+            let mut known = self.known.write();
+            dropped.into_iter().for_each(end_sessions);
+            *known = Known::new(next.facts.into(), &self.database);
         }
         outcome
     }
 
+    fn change_of_fleet(&self, facts: Vec<Fact>, before: &Rights) -> Result<RightsChange> {
+        let (mut change, mut after) = (RightsChange::default(), before.clone());
+        let roles = BTreeSet::from_iter(facts.iter().filter_map(|it| match it.subject {
+            Subject::Role(role) => Some(role),
+            Subject::Object(_) => None,
+        }));
+        let (mut keyring, depots) = (self.keyring(before), self.depots()?);
+        for mut fact in facts {
+            keyring.seal(&mut fact.value, before, &depots);
+            after.state(fact.clone());
+            change.state(fact, before);
+        }
+        keyring.complete(&mut change, &after, &depots, roles.into_iter());
+        Ok(change)
+    }
+
+    /// On a full depot, commits the keys and verifiers that a merge or a new depot has left missing.
+    pub fn complete_secrets(&self) -> Result<()> {
+        if !self.own_role()?.is_some_and(|it| it.does_chores()) {
+            return Ok(());
+        }
+        let _writing = self.writing.lock();
+        let (rights, mut change) = (self.rights(), RightsChange::default());
+        let published = rights.verifiers_for_tablets().keys().copied();
+        let roles = BTreeSet::from_iter(rights.roles().map(|it| it.0).chain(published));
+        let (keyring, depots) = (self.keyring(&rights), self.depots()?);
+        keyring.complete(&mut change, &rights, &depots, roles.into_iter());
+        if change.is_empty() {
+            return Ok(());
+        }
+        self.database.complete_rights(&change)
+    }
+
+    pub fn has_own_roles(&self) -> bool {
+        self.known.read().own.iter().any(|it| it.topic == Topic::Name)
+    }
+
+    /// Makes or mends one of the node's own superusers.
     pub fn set_administrator(&self, name: &str, password: &str) -> Result<()> {
         let _writing = self.writing.lock();
-        let mut roles = Roles::clone(&self.roles());
-        let oid = roles
-            .get(name)
-            .map_or_else(|| Role::free_oid(&roles), |role| role.oid);
-        let verifier = Some(Verifier::new(password));
-        let settings = roles
-            .get(name)
-            .map(|role| role.settings.clone())
-            .unwrap_or_default();
-        let role = Role {
-            oid,
-            name: name.to_owned(),
-            verifier,
-            can_login: true,
-            superuser: true,
-            writes: true,
-            settings,
+        let (rights, old) = (self.rights(), Arc::clone(&self.known.read().own));
+        let role = match rights.role_named(name).filter(|it| is_own_role(*it)) {
+            Some(role) => role,
+            None if old.is_empty() => ADMINISTRATOR,
+            None => free_id(&rights, name, false),
         };
-        roles.insert(name.to_owned(), role);
-        let edition = Edition::next(&self.store, roles)?;
-        match write(&self.store, &edition) {
+        let mut topics = vec![
+            (Topic::Name, Value::Text(Some(name.to_owned()))),
+            (Topic::Password, Secret::plain(Some(Verifier::new(password)))),
+            (Topic::Attribute(Attribute::Login), Value::Allowed(true)),
+            (Topic::Attribute(Attribute::Superuser), Value::Allowed(true)),
+        ];
+        if rights.limit(role, &Topic::ValidUntil).is_some() {
+            topics.push((Topic::ValidUntil, Value::Limit(i64::MAX)));
+        }
+        let facts = topics.into_iter().map(|(topic, value)| Fact {
+            subject: Subject::Role(role),
+            topic,
+            value,
+        });
+        let next = Edition::next(self.database.store(), &old, facts.collect())?;
+        match edition::write(self.database.store(), &next) {
             // The node must start on a full disk. It is given the password again at its next start.
-            Err(error) if error.is_bad_disk() && !self.roles().is_empty() => {}
+            Err(error) if error.is_bad_disk() && self.has_own_roles() => {}
             written => written.map_err(siding_tables::from_store)?,
         }
-        *self.roles.write() = Arc::new(edition.roles);
+        *self.known.write() = Known::new(next.facts.into(), &self.database);
         Ok(())
     }
 }
 
-fn encode(edition: &Edition) -> Vec<u8> {
-    postcard::to_stdvec(edition).expect("roles can be serialised")
-}
-
-fn write(store: &Store, edition: &Edition) -> siding_store::Result<()> {
-    let mut draft = store.draft(&store.snapshot());
-    draft.put_local(KEY, &encode(edition));
-    draft.put_local(SOUND_UNDER, &store.snapshot().replacement()?.to_be_bytes());
-    store.commit(draft)?;
-    keep_spare(store, edition);
-    Ok(())
-}
-
-/// Brings the spares up to date with the stored `edition`. If it cannot, it removes them, since an old one would do harm.
-fn keep_spare(store: &Store, edition: &Edition) {
-    for name in SPARES {
-        let kept = store.snapshot().replacement().and_then(|replacement| {
-            let content = [&replacement.to_be_bytes()[..], &encode(edition)].concat();
-            let hash = blake3::hash(&content);
-            store.keep_spare(name, &[hash.as_bytes(), &content[..]].concat())
-        });
-        if kept.is_err() {
-            _ = std::fs::remove_file(store.folder().join(name));
+/// The last on each topic. Fails if the first did not see what `committed` has.
+fn last_statements(changes: Vec<Change>, committed: &Rights) -> Result<Vec<Fact>> {
+    let mut last = BTreeMap::new();
+    for Change { fact, before } in changes {
+        let (subject, topic) = (fact.subject, fact.topic.clone());
+        let is_outdated = committed.value(subject, &topic) != before.as_ref()
+            || matches!(subject, Subject::Role(role) if committed.is_dropped(role) && role != ADMINISTRATOR);
+        if last.insert((subject, topic), fact).is_none() && is_outdated {
+            bail!(
+                SERIALIZATION_FAILURE,
+                "a role or a privilege was changed by another transaction"
+            );
         }
     }
-}
-
-/// The roles to take in the place of the stored ones, if those may have gone back.
-fn edition_after_damage(store: &Store) -> Result<Option<Edition>> {
-    let snapshot = store.snapshot();
-    let replacement = snapshot.replacement().map_err(siding_tables::from_store)?;
-    let decode = |spare: Vec<u8>| {
-        let (hash, content) = spare.split_first_chunk()?;
-        let (written_under, edition) = content.split_first_chunk()?;
-        if blake3::hash(content) != *hash {
-            return None;
-        }
-        Some((
-            u64::from_be_bytes(*written_under),
-            postcard::from_bytes::<Edition>(edition).ok()?,
-        ))
-    };
-    let mut spares = SPARES.into_iter().filter_map(|name| store.spare(name));
-    if let Some((written_under, spare)) = spares.find_map(decode) {
-        let counts = written_under != replacement || spare.number > read(store)?.number;
-        return Ok(counts.then_some(spare));
-    }
-    let sound_under = snapshot
-        .local(SOUND_UNDER)
-        .map_err(siding_tables::from_store)?;
-    if replacement == 0 || sound_under.is_some_and(|it| it == replacement.to_be_bytes()) {
-        return Ok(None);
-    }
-    tracing::error!(
-        hint = "log in as the first login, and create the others again",
-        "the logins have been removed, since the database and both spare copies of them were damaged"
-    );
-    Ok(Some(Edition::default()))
-}
-
-fn read(store: &Store) -> Result<Edition> {
-    let stored = store
-        .snapshot()
-        .local(KEY)
-        .map_err(siding_tables::from_store)?;
-    let roles = stored.map(|bytes| postcard::from_bytes(&bytes)).transpose();
-    Ok(roles
-        .map_err(|_| Error::corrupt("the node's logins cannot be read"))?
-        .unwrap_or_default())
+    Ok(last.into_values().collect())
 }

@@ -140,16 +140,18 @@ impl Runner {
             .or_else(|| Some(self.catalog().schema(oid)?.name.clone()))
     }
 
-    /// The schemas that `search_path` names and that exist. `"$user"` never means `siding`.
+    /// The schemas that `search_path` names, that exist and that the role may use. `"$user"` never means `siding`.
     pub fn explicit_search_path(&self) -> Vec<Oid> {
         let catalog = self.catalog();
         let find = |name: &String| match name.as_str() {
             "$user" => catalog
-                .schema_named(&self.shown_user())
+                .schema_named(&self.current_user())
                 .map(|schema| schema.oid),
             name => schema_named(&catalog, name),
         };
-        self.values().search_path.iter().filter_map(find).collect()
+        let (values, authority) = (self.values(), self.authority());
+        let found = values.search_path.iter().filter_map(find);
+        found.filter(|it| authority.may_use_schema(*it, &catalog)).collect()
     }
 
     /// The same after the temporary schema and `pg_catalog`, unless it gives them places of their own.
@@ -200,12 +202,12 @@ impl Runner {
             (None, true) => Some(TEMPORARY_SCHEMA),
             (None, false) => self.explicit_search_path().first().copied(),
         };
-        match schema {
+        let schema = match schema {
             None => bail!(
                 INVALID_SCHEMA_NAME,
                 "no schema has been selected to create in"
             ),
-            Some(TEMPORARY_SCHEMA) => Ok(TEMPORARY_SCHEMA),
+            Some(TEMPORARY_SCHEMA) => TEMPORARY_SCHEMA,
             Some(_) if temporary => {
                 bail!(
                     INVALID_TABLE_DEFINITION,
@@ -218,9 +220,10 @@ impl Runner {
                     "permission denied to create \"{system}.{}\"",
                     name.name
                 ),
-                None => Ok(schema),
+                None => schema,
             },
-        }
+        };
+        self.check_may_create_in(schema).map(|()| schema)
     }
 
     pub fn find_relation(&self, name: &Name) -> Result<Option<Found>> {
@@ -304,6 +307,9 @@ impl Runner {
                     )
                 }
             };
+            if locked.is_some() && mode > TableLock::RowExclusive {
+                self.check_successor(&relation)?;
+            }
             let target = if let Relation::Index(index) = &relation {
                 index.table
             } else {

@@ -520,8 +520,15 @@ impl Runner {
         checked.map_err(Error::without_position)
     }
 
-    /// Runs users' code one level deeper, under the volatility and settings of its routine if it has one.
+    /// Runs users' code one level deeper, under the rights, volatility and settings of its routine if it has one.
     fn nested<T>(&self, function: Option<&Function>, run: impl FnOnce() -> Result<T>) -> Result<T> {
+        match function.filter(|it| it.routine.security_definer) {
+            Some(definer) => self.as_owner_of_function(definer, || self.deeper(function, run)),
+            None => self.deeper(function, run),
+        }
+    }
+
+    fn deeper<T>(&self, function: Option<&Function>, run: impl FnOnce() -> Result<T>) -> Result<T> {
         let routine = function.map(|it| &it.routine);
         self.check_stack()?;
         self.check_interrupt()?;
@@ -548,17 +555,9 @@ impl Runner {
         let called = function
             .filter(|it| !it.routine.returns.is(&Type::TRIGGER))
             .map(|it| it.oid);
-        let outer_definer = self.definer.borrow().clone();
-        if let Some(owner) = routine
-            .filter(|it| it.security_definer)
-            .and_then(|it| it.owner.as_deref())
-        {
-            self.definer.replace(Some(owner.into()));
-        }
         // A body goes by the search path, even if a stored condition has called it.
         let run = || self.in_citext_mode(CitextMode::ByPath, run).0;
         let outcome = self.trace_call(called, || self.triggers.hiding_transition_tables(run));
-        self.definer.replace(outer_definer);
         self.depth.set(self.depth.get() - 1);
         self.is_atomic.set(was_atomic);
         let is_stable = self.in_stable_function.replace(was_stable);
@@ -601,6 +600,7 @@ impl Runner {
             return body(call);
         }
         let function = self.stored_function(call.function.oid)?;
+        self.check_may_call(function.oid)?;
         let is_foreign = self.is_foreign(&function, call)?;
         if is_foreign && !call.function.is_in_stored_sql {
             self.note_call(&function);

@@ -1,42 +1,225 @@
-//! What the session's role may do, and the statements that change roles.
+//! Who a session is, and what it may do.
 //!
-//! Roles belong to one node while tables belong to the whole fleet, so rights are not kept for single objects. A role
-//! has one of three: it reads; with `pg_write_all_data` it also writes and changes the schema; or it is a superuser.
+//! Every question about a privilege is put to an [`Authority`]: one role under one version of the [`Rights`]. The newest
+//! version is fetched for each question, so a REVOKE reaches open transactions and prepared statements as soon as it arrives.
+//!
+//! | | |
+//! | --- | --- |
+//! | `checks.rs` | What queries, writes and the other statements on rows need |
+//! | `lists.rs` | What Siding's own lists and functions show of a table |
+//! | `statements.rs` | `CREATE ROLE` and its kin |
+//! | `ddl/authorize.rs`, `ddl/grant.rs`, `ddl/owner.rs`, `ddl/policy.rs` | What DDL needs, and the statements that give rights |
 
-use std::collections::BTreeMap;
+mod authority;
+mod checks;
+mod lists;
+mod statements;
+pub mod upkeep;
+
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 
-use siding_syntax::ast::{self, RoleOptions};
+use siding_syntax::ast;
+use siding_tables::rights::{
+    ADMINISTRATOR, Attribute, Fact, NOBODY, PUBLIC, Rights, RoleId, Subject,
+};
+use siding_tables::{Catalog, Oid};
 use siding_values::{Error, Result, bail, error};
 
-use crate::logins::{Role, RoleChange, Roles, Verifier};
+use crate::logins::{Change, Layer};
 use crate::runner::{Effect, Runner};
+pub use authority::Authority;
+pub use checks::{kind_of, permission_denied};
 
-const READER: &str = "pg_read_all_data";
-const WRITER: &str = "pg_write_all_data";
+pub const WITHOUT_FEATURE: &str = "Until SELECT siding.enable_feature('roles'), every login reads everything, \
+    and writes once it is granted pg_write_all_data.";
 
-fn undefined_role(name: &str) -> Error {
+/// How many roles' authorities a session keeps.
+const AUTHORITIES_MAX: usize = 16;
+
+/// Whom the session runs as, by `SET SESSION AUTHORIZATION` and `SET ROLE`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Identity {
+    pub session: RoleId,
+    pub current: RoleId,
+}
+
+/// Whom a `SECURITY DEFINER` function, or something else that its owner answers for, runs as.
+#[derive(Clone)]
+pub struct Definer {
+    pub name: Rc<str>,
+    /// `None` for a function from before the feature, which has only its caller's rights.
+    pub owner: Option<RoleId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Actor {
+    Session(Identity),
+    Owner(RoleId),
+}
+
+/// What a session keeps about rights.
+#[derive(Default)]
+pub struct Access {
+    /// The committed facts about its temporary objects.
+    temporary: RefCell<Vec<Fact>>,
+    has_uncommitted: Cell<bool>,
+    /// The node's rights of this version, with both of those.
+    own_view: RefCell<Option<(u64, Arc<Rights>)>>,
+    /// All are under one version of the rights.
+    authorities: RefCell<Vec<(Actor, Rc<Authority>)>>,
+    /// The sequences that the running statement of DDL has stored.
+    pub stored_sequences: RefCell<Vec<Oid>>,
+}
+
+impl Access {
+    /// After a rollback of something that was stated.
+    pub fn forget_view(&self) {
+        self.own_view.take();
+    }
+
+    /// After a commit, with all that the transaction has stated.
+    pub fn keep(&self, changes: Vec<Change>, catalog: impl FnOnce() -> Arc<Catalog>) {
+        if !self.has_uncommitted.take() {
+            return;
+        }
+        let (mut temporary, catalog) = (self.temporary.borrow_mut(), catalog());
+        let facts = changes.into_iter().map(|it| it.fact);
+        temporary.extend(facts.filter(|it| Layer::of(it) == Layer::Session));
+        temporary.retain(
+            |it| matches!(it.subject, Subject::Object(oid) if catalog.definition(oid).is_some()),
+        );
+        self.forget_view();
+    }
+}
+
+pub fn undefined_role(name: &str) -> Error {
     error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")
 }
 
+/// The error for what an upgraded fleet cannot do yet.
+pub fn needs_feature(what: &str) -> Error {
+    let error = error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "{what} needs the feature \"roles\", which this fleet has not enabled"
+    );
+    error.with_hint(WITHOUT_FEATURE)
+}
+
 impl Runner {
-    /// With this transaction's changes.
-    pub fn roles(&self) -> Roles {
-        let mut roles = Roles::clone(&self.engine().logins.roles());
-        self.role_changes()
-            .into_iter()
-            .for_each(|change| change.apply(&mut roles));
-        roles
+    /// The newest, with this session's and this transaction's own.
+    pub fn rights(&self) -> Arc<Rights> {
+        let (shared, access) = (self.engine().logins.rights(), &self.session.access);
+        if !access.has_uncommitted.get() && access.temporary.borrow().is_empty() {
+            return shared;
+        }
+        let mut view = access.own_view.borrow_mut();
+        view.take_if(|it| it.0 != shared.version());
+        let make = || (shared.version(), self.with_own_facts(&shared));
+        Arc::clone(&view.get_or_insert_with(make).1)
     }
 
-    fn change_role(&self, name: &str, before: Option<Role>, after: Option<Role>) -> Result<()> {
-        self.check_own_code("change roles")?;
-        self.defer(Effect::Role(Box::new(RoleChange {
-            name: name.to_owned(),
-            before,
-            after,
-        })));
+    fn with_own_facts(&self, shared: &Rights) -> Arc<Rights> {
+        let (mut rights, temporary) = (shared.clone(), self.session.access.temporary.borrow());
+        let uncommitted = self.changes_of_rights().into_iter().map(|it| it.fact);
+        for fact in temporary.iter().cloned().chain(uncommitted) {
+            rights.state(fact);
+        }
+        Arc::new(rights)
+    }
+
+    /// Makes a fact so, if the transaction commits. Fails if it is the fleet's, and this node cannot state those.
+    pub fn state(&self, fact: Fact) -> Result<()> {
+        let rights = self.rights();
+        if Layer::of(&fact) == Layer::Fleet {
+            if !rights.is_enabled() {
+                return Err(needs_feature("this statement"));
+            }
+            self.transaction.require_full_depot()?;
+        }
+        let before = rights.value(fact.subject, &fact.topic).cloned();
+        drop(rights);
+        let access = &self.session.access;
+        access.has_uncommitted.set(true);
+        if let Some((_, view)) = &mut *access.own_view.borrow_mut() {
+            Arc::make_mut(view).state(fact.clone());
+        }
+        self.defer(Effect::Right(Box::new(Change { fact, before })));
         Ok(())
+    }
+
+    /// The same for a fact that may be so already. Any node may repeat it then, and a full depot records it all the same,
+    /// since another may be stating the opposite.
+    pub fn state_again(&self, fact: Fact, is_so: bool) -> Result<()> {
+        let rights = self.rights();
+        let may_state = || rights.is_enabled() && self.transaction.require_full_depot().is_ok();
+        if is_so && (rights.has_settled(&fact) || Layer::of(&fact) == Layer::Fleet && !may_state()) {
+            if Layer::of(&fact) == Layer::Fleet {
+                self.transaction.note_schema_attempt();
+            }
+            return Ok(());
+        }
+        self.state(fact)
+    }
+
+    fn actor(&self) -> Actor {
+        match self.definer.borrow().as_ref().and_then(|it| it.owner) {
+            Some(owner) => Actor::Owner(owner),
+            None if self.session.activity.process_id == 0 => Actor::Owner(ADMINISTRATOR),
+            None => Actor::Session(self.values().identity),
+        }
+    }
+
+    /// What `current_user` may do.
+    pub fn authority(&self) -> Rc<Authority> {
+        self.authority_of(self.actor())
+    }
+
+    fn authority_of(&self, actor: Actor) -> Rc<Authority> {
+        let rights = self.rights();
+        let mut known = self.session.access.authorities.borrow_mut();
+        let is_outdated = |it: &(_, Rc<Authority>)| it.1.rights.version() != rights.version();
+        if known.len() > AUTHORITIES_MAX || known.first().is_some_and(is_outdated) {
+            known.clear();
+        }
+        if let Some((_, found)) = known.iter().find(|it| it.0 == actor) {
+            return Rc::clone(found);
+        }
+        let authority = Rc::new(self.authority_under(rights, actor));
+        known.push((actor, Rc::clone(&authority)));
+        authority
+    }
+
+    fn authority_under(&self, rights: Arc<Rights>, actor: Actor) -> Authority {
+        let Identity { session, current } = match actor {
+            Actor::Owner(owner) => return Authority::of_owner(rights, owner),
+            Actor::Session(identity) => identity,
+        };
+        // The login may have lost the right to a role since it took that on.
+        let login = self.session.activity.role;
+        let is_allowed = (session == login || rights.has(login, Attribute::Superuser))
+            && is_member(&rights, session, current);
+        Authority::of_role(rights, if is_allowed { current } else { NOBODY })
+    }
+
+    /// Runs `work` with the rights of the owner of something.
+    pub fn as_owner<T>(&self, owner: RoleId, work: impl FnOnce() -> T) -> T {
+        let rights = self.rights();
+        let name = rights.name(shown_owner(&rights, owner)).unwrap_or_default();
+        let definer = Definer {
+            name: name.into(),
+            owner: Some(owner),
+        };
+        self.as_definer(definer, work)
+    }
+
+    pub fn as_definer<T>(&self, mut definer: Definer, work: impl FnOnce() -> T) -> T {
+        definer.owner = (definer.owner).or_else(|| self.definer.borrow().as_ref()?.owner);
+        let outer = self.definer.replace(Some(definer));
+        let outcome = work();
+        self.definer.replace(outer);
+        outcome
     }
 
     pub fn session_user(&self) -> String {
@@ -47,290 +230,109 @@ impl Runner {
     }
 
     /// What `current_user` and `"$user"` mean in SQL.
-    pub fn shown_user(&self) -> Rc<str> {
-        let definer = self.definer.borrow().clone();
+    pub fn current_user(&self) -> Rc<str> {
+        let definer = self.definer.borrow().as_ref().map(|it| Rc::clone(&it.name));
         definer.unwrap_or_else(|| Rc::clone(&self.values().current_user))
-    }
-
-    /// The role whose rights the session has.
-    pub fn current_user(&self) -> String {
-        self.values().current_user.to_string()
     }
 
     pub fn role_name(&self, role: &ast::Role) -> String {
         match role {
             ast::Role::Named(name) => name.clone(),
-            ast::Role::Current => self.current_user(),
+            ast::Role::Current => self.current_user().to_string(),
             ast::Role::Session => self.session_user(),
             ast::Role::Public => "public".to_owned(),
         }
     }
 
-    /// Rights are looked up each time, so that taking them away reaches sessions that are open.
-    fn role_has(&self, name: &str, right: fn(&Role) -> bool) -> bool {
-        self.engine()
-            .logins
-            .roles()
-            .get(name)
-            .is_some_and(|role| role.superuser || right(role))
+    /// Fails for `PUBLIC`.
+    pub fn role_id(&self, role: &ast::Role) -> Result<RoleId> {
+        let found = match role {
+            ast::Role::Named(name) => self.rights().role_named(name),
+            ast::Role::Current => Some(self.authority().role).filter(|it| *it != NOBODY),
+            ast::Role::Session => Some(self.values().identity.session),
+            ast::Role::Public => None,
+        };
+        found.ok_or_else(|| undefined_role(&self.role_name(role)))
     }
 
-    /// SET ROLE can narrow what the login may do now, and never widen it.
-    fn session_has(&self, right: fn(&Role) -> bool) -> bool {
-        self.role_has(&self.values().current_user, right)
-            && self.role_has(&self.session.activity.user, right)
+    pub fn grantee_id(&self, role: &ast::Role) -> Result<RoleId> {
+        match role {
+            ast::Role::Public => Ok(PUBLIC),
+            role => self.role_id(role),
+        }
     }
 
-    /// Whether the session may do what a role may do to itself, such as change its password.
-    pub fn acts_as(&self, name: &str) -> bool {
-        name == &*self.values().current_user
-            && (name == self.session.activity.user || self.may_become_superuser())
-    }
-
-    /// A session with no client evaluates defaults, which any writer can have defined, so it administers nothing.
+    /// A session with no client evaluates defaults, which any owner can have defined, so it administers nothing.
     pub fn is_superuser(&self) -> bool {
-        self.session.activity.process_id != 0 && self.session_has(|_| false)
+        self.session.activity.process_id != 0 && self.authority().is_superuser
     }
 
     pub fn may_become_superuser(&self) -> bool {
-        self.role_has(&self.session.activity.user, |_| false)
-    }
-
-    pub fn may_write(&self) -> bool {
-        self.session_has(|role| role.writes)
+        let rights = self.rights();
+        let roles = rights.roles_of(self.session.activity.role, false);
+        roles.iter().any(|it| rights.has(*it, Attribute::Superuser))
     }
 
     pub fn check_superuser(&self, action: &str) -> Result<()> {
-        // A dropped login's statement may still be running when a new role takes its name.
         self.session.activity.check_alive()?;
-        if self.is_superuser() {
-            Ok(())
-        } else {
-            bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to {action}")
+        if !self.is_superuser() {
+            bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to {action}");
         }
+        Ok(())
     }
 
-    pub fn check_role_may_write(&self, command: &str) -> Result<()> {
-        self.session.activity.check_alive()?;
-        if self.may_write() {
-            return Ok(());
+    /// Who the session is once `role` or `session_authorization` is given this value. `is_reset` if it is the one that it began with.
+    pub fn identity_after(&self, setting: &str, name: &str, is_reset: bool) -> Result<Identity> {
+        if matches!(self.actor(), Actor::Owner(_)) {
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "cannot set parameter \"{setting}\" within security-definer function"
+            );
         }
-        let user = self.current_user();
-        Err(error!(
-            INSUFFICIENT_PRIVILEGE,
-            "permission denied for {command}: role \"{user}\" may only read"
-        )
-        .with_hint(format!(
-            "A superuser can GRANT {WRITER} TO {}.",
-            siding_values::quote_identifier(&user)
-        )))
-    }
-
-    /// For SET ROLE and SET SESSION AUTHORIZATION.
-    pub fn check_may_become(&self, name: &str) -> Result<()> {
-        let login = &self.session.activity.user;
-        if !self.roles().contains_key(name) {
-            bail!(INVALID_PARAMETER_VALUE, "role \"{name}\" does not exist");
-        } else if name != login && !self.role_has(login, |_| false) {
+        let (rights, login) = (self.rights(), self.session.activity.role);
+        let old = self.values().identity.session;
+        let missing = || error!(INVALID_PARAMETER_VALUE, "role \"{name}\" does not exist");
+        let named = || rights.role_named(name).ok_or_else(missing);
+        let (session, current) = match setting {
+            "role" if name == "none" => (old, old),
+            "role" => (old, named()?),
+            _ if is_reset => (login, login),
+            _ => (named()?, named()?),
+        };
+        if session != old && session != login && !rights.has(login, Attribute::Superuser) {
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied to set session authorization \"{name}\""
+            );
+        } else if !is_member(&rights, session, current) {
             bail!(
                 INSUFFICIENT_PRIVILEGE,
                 "permission denied to set role \"{name}\""
             );
         }
-        Ok(())
-    }
-
-    fn role(&self, name: &str) -> Result<Role> {
-        self.roles()
-            .remove(name)
-            .ok_or_else(|| undefined_role(name))
-    }
-
-    pub fn create_role(&self, name: &str, options: &RoleOptions) -> Result<()> {
-        self.check_superuser("create roles")?;
-        let roles = self.roles();
-        if roles.contains_key(name) {
-            bail!(DUPLICATE_OBJECT, "role \"{name}\" already exists");
-        } else if name.starts_with("pg_") {
-            bail!(RESERVED_NAME, "role name \"{name}\" is reserved");
-        }
-        let role = self.with_options(
-            Role {
-                oid: Role::free_oid(&roles),
-                name: name.to_owned(),
-                ..Role::default()
-            },
-            options,
-        )?;
-        if role.can_login && !role.superuser {
-            self.notice(
-                error!(
-                    SUCCESSFUL_COMPLETION,
-                    "role \"{name}\" may read every table"
-                )
-                .with_hint(rights_hint()),
-            );
-        }
-        self.change_role(name, None, Some(role))
-    }
-
-    pub fn alter_role(&self, name: &str, options: &RoleOptions) -> Result<()> {
-        let only_password = *options
-            == RoleOptions {
-                password: options.password.clone(),
-                ..RoleOptions::default()
-            };
-        if !self.acts_as(name) || !only_password {
-            self.check_superuser("alter roles")?;
-        }
-        let role = self.role(name)?;
-        self.change_role(
-            name,
-            Some(role.clone()),
-            Some(self.with_options(role, options)?),
-        )
-    }
-
-    pub fn change_role_settings(
-        &self,
-        name: &str,
-        change: impl FnOnce(&mut BTreeMap<String, String>),
-    ) -> Result<()> {
-        if !self.acts_as(name) {
-            self.check_superuser("alter roles")?;
-        }
-        let before = self.role(name)?;
-        let mut after = before.clone();
-        change(&mut after.settings);
-        self.change_role(name, Some(before), Some(after))
-    }
-
-    fn with_options(&self, mut role: Role, options: &RoleOptions) -> Result<Role> {
-        if options
-            .valid_until
-            .as_ref()
-            .is_some_and(|until| until != "infinity")
-        {
-            return Err(Error::unsupported("VALID UNTIL"));
-        } else if options.connection_limit.is_some_and(|limit| limit >= 0) {
-            return Err(Error::unsupported("CONNECTION LIMIT"));
-        } else if [
-            options.create_database,
-            options.create_role,
-            options.replication,
-        ]
-        .contains(&Some(true))
-        {
-            self.warn(error!(
-                WARNING,
-                "CREATEDB, CREATEROLE and REPLICATION give no right here"
-            ));
-        }
-        if let Some(password) = &options.password {
-            role.verifier = password
-                .as_deref()
-                .filter(|password| !password.is_empty())
-                .map(Verifier::new);
-        }
-        role.can_login = options.login.unwrap_or(role.can_login);
-        role.superuser = options.superuser.unwrap_or(role.superuser);
-        Ok(role)
-    }
-
-    pub fn drop_role(&self, name: &str, if_exists: bool) -> Result<()> {
-        self.check_superuser("drop roles")?;
-        if name == self.current_user() || name == self.session.activity.user {
-            bail!(OBJECT_IN_USE, "current user cannot be dropped");
-        } else if let Err(error) = self.role(name) {
-            return self.fail_or_skip(error, if_exists);
-        }
-        self.change_role(name, Some(self.role(name)?), None)
-    }
-
-    /// `GRANT role TO ..` and its REVOKE.
-    pub fn grant_roles(
-        &self,
-        granted: &[String],
-        members: &[ast::Role],
-        revoke: bool,
-    ) -> Result<()> {
-        self.check_superuser("grant roles")?;
-        for member in members {
-            let before = self.role(&self.role_name(member))?;
-            let mut member = before.clone();
-            for name in granted {
-                match name.as_str() {
-                    WRITER => member.writes = !revoke,
-                    READER if !revoke => {}
-                    READER => return Err(Error::unsupported("a role that may not read")),
-                    _ => {
-                        return Err(Error::unsupported(format_args!(
-                            "membership of a role other than {READER} and {WRITER}"
-                        )));
-                    }
-                }
-            }
-            self.change_role(&before.name, Some(before.clone()), Some(member))?;
-        }
-        Ok(())
-    }
-
-    /// Privileges on objects are not kept, and many drivers hide warnings. So a statement fails if it suggests that one
-    /// of this node's roles may do more or less than it may. Only a dump, which cannot be asked to do otherwise, gets
-    /// away with a warning.
-    pub fn grant(&self, grant: &ast::Grant) -> Result<()> {
-        let names = Vec::from_iter(grant.grantees.iter().map(|role| self.role_name(role)));
-        let is_public = grant.grantees.contains(&ast::Role::Public);
-        let misleads = |role: &Role| match grant.revoke {
-            true => names.contains(&role.name) || (is_public && role.can_login),
-            false => {
-                (names.contains(&role.name) || (is_public && is_on_tables(grant)))
-                    && !is_true_of(grant, role)
-            }
-        };
-        let is_restoring = self.values().is_restoring();
-        let roles = self.roles();
-        let is_unknown = |name: &&String| {
-            !roles.contains_key(*name) && !["public", READER, WRITER].contains(&name.as_str())
-        };
-        // A role of that name could be made later, and would have more than the statement gave it.
-        if let Some(name) = names
-            .iter()
-            .find(is_unknown)
-            .filter(|_| !is_restoring && is_on_tables(grant))
-        {
-            return Err(undefined_role(name));
-        }
-        if !is_restoring && roles.values().any(|role| !role.superuser && misleads(role)) {
-            return Err(
-                Error::unsupported("a privilege on single objects").with_hint(rights_hint())
-            );
-        }
-        self.warn(
-            error!(WARNING, "privileges on single objects are not kept").with_hint(rights_hint()),
-        );
-        Ok(())
+        Ok(Identity { session, current })
     }
 }
 
-fn rights_hint() -> String {
-    format!("Every role may read everything. A role may write once it is granted {WRITER}.")
+/// Whether `member` may `SET ROLE` to `role`.
+pub fn is_member(rights: &Rights, member: RoleId, role: RoleId) -> bool {
+    member == role
+        || rights.has(member, Attribute::Superuser)
+        || rights.roles_of(member, false).contains(&role)
 }
 
-/// Whether a role already has what a GRANT gives, and the GRANT does not single out some tables from the rest.
-fn is_true_of(grant: &ast::Grant, role: &Role) -> bool {
-    let reads = |(privilege, _): &(String, _)| {
-        ["select", "usage", "connect", "execute"].contains(&privilege.as_str())
-    };
-    let only_reads = !grant.privileges.is_empty() && grant.privileges.iter().all(reads);
-    (only_reads || role.writes) && !names_tables(grant)
+/// One of the node's own superusers: the first login, if that still is one.
+pub fn administrator(rights: &Rights) -> Option<RoleId> {
+    let own = rights.roles().map(|it| it.0);
+    let own = own.filter(|it| siding_tables::rights::is_own_role(*it));
+    let mut all = [ADMINISTRATOR].into_iter().chain(own);
+    all.find(|it| rights.has(*it, Attribute::Superuser))
 }
 
-fn names_tables(grant: &ast::Grant) -> bool {
-    matches!(&grant.target, ast::GrantTarget::Objects(objects)
-        if objects.iter().any(|object| matches!(object, ast::Object::Relation(..))))
-}
-
-fn is_on_tables(grant: &ast::Grant) -> bool {
-    names_tables(grant) || matches!(grant.target, ast::GrantTarget::AllTablesIn(_))
+/// The role that the catalogs name as an owner. Tools need one that they can find there.
+pub fn shown_owner(rights: &Rights, owner: RoleId) -> RoleId {
+    let listed = rights.name(owner).and_then(|it| rights.role_named(it));
+    listed
+        .or_else(|| administrator(rights))
+        .unwrap_or(ADMINISTRATOR)
 }

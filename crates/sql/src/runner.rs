@@ -59,8 +59,8 @@ pub struct Runner {
     /// Whether code is running that someone other than the session's login [may have written](crate::authors).
     pub runs_foreign_code: Cell<bool>,
     pub citext_mode: RefCell<crate::ddl::CitextMode>,
-    /// The owner of the innermost `SECURITY DEFINER` function that is running.
-    pub definer: RefCell<Option<Rc<str>>>,
+    /// That of the innermost `SECURITY DEFINER` function that is running.
+    pub definer: RefCell<Option<crate::roles::Definer>>,
     /// Another's function that has a built-in one's name, and that the client's own code has [called](Self::note_call).
     pub impostor: RefCell<Option<String>>,
     /// Whether the client's own code has [called](Self::note_call) any function of another's.
@@ -326,7 +326,7 @@ impl Runner {
         Ok(())
     }
 
-    /// Fails unless this transaction, this function and this role may all write.
+    /// Fails unless this transaction and this function may both write.
     pub fn check_may_write(&self, command: &str) -> Result<()> {
         self.check_not_attempting()?;
         if self.in_stable_function.get() {
@@ -346,7 +346,7 @@ impl Runner {
                 "cannot execute {command} in a read-only transaction"
             );
         }
-        self.check_role_may_write(command)
+        self.session.activity.check_alive()
     }
 
     /// Fails unless the current statement is a transaction of its own.

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use siding_syntax::ast;
 use siding_syntax::shape::Shape;
+use siding_tables::rights::Attribute;
 use siding_tables::Connection;
 use siding_values::{Error, Result, bail, error, timestamp_now};
 
@@ -54,19 +55,15 @@ impl Session {
         activity: Arc<Activity>,
         parameters: &[(String, String)],
     ) -> Result<Self> {
-        let role = engine
-            .logins
-            .roles()
-            .get(&activity.user)
-            .cloned()
-            .unwrap_or_default();
-        let mut values = Values::new(&activity.user, role.superuser);
+        let rights = engine.logins.rights();
+        let is_superuser = rights.has(activity.role, Attribute::Superuser);
+        let mut values = Values::new((&activity.user, activity.role), is_superuser);
         engine
             .facts
             .lock()
             .iter()
             .for_each(|(name, value)| values.describe(name, value));
-        values.apply_defaults(&connection.catalog(), &role);
+        values.apply_defaults(&connection.catalog(), rights.settings(activity.role));
         for (name, value) in parameters {
             let settings = if name == "options" {
                 command_line_settings(value)?
@@ -85,7 +82,7 @@ impl Session {
                 values.set(&name, &value)?;
             }
         }
-        if values.is_replica && !role.superuser {
+        if values.is_replica && !is_superuser {
             return Err(siding_values::error!(
                 INSUFFICIENT_PRIVILEGE,
                 "must be superuser to turn triggers off"
@@ -301,6 +298,10 @@ impl Session {
                 "internal error: {}",
                 message.unwrap_or("a panic")
             )))
+        });
+        let outcome = outcome.map_err(|error| match &self.runner {
+            Some(runner) => runner.without_hidden_values(error),
+            None => error,
         });
         outcome.inspect_err(|_| self.abort())
     }

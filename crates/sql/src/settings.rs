@@ -13,6 +13,7 @@ use std::time::Duration;
 use siding_syntax::ast::IsolationLevel;
 use siding_syntax::ast::{SetValue, TransactionModes};
 use siding_tables::Isolation;
+use siding_tables::rights::{Attribute, RoleId};
 use siding_values::{
     DateOrder, DateStyle, Error, IntervalStyle, Result, bail, error, parse_time_zone,
     quote_identifier,
@@ -21,6 +22,7 @@ pub use table::{DEFINITIONS, Kind, REPORTED, on_or_off, parse_boolean};
 use table::{Definition, LEVELS};
 
 use crate::memory::Budget;
+use crate::roles::Identity;
 use crate::runner::Runner;
 
 /// A value for every setting, with those that statements need at hand already parsed.
@@ -35,6 +37,7 @@ pub struct Values {
     pub formats: Rc<siding_values::Settings>,
     pub search_path: Rc<[String]>,
     pub current_user: Rc<str>,
+    pub identity: Identity,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
@@ -119,7 +122,7 @@ impl Values {
     }
 
     /// What a session of this user starts from.
-    pub fn new(user: &str, superuser: bool) -> Self {
+    pub fn new((user, role): (&str, RoleId), superuser: bool) -> Self {
         let texts = [
             ("session_authorization", user),
             ("is_superuser", on_or_off(superuser)),
@@ -133,6 +136,10 @@ impl Values {
             formats: Default::default(),
             search_path: ["$user", "public"].map(str::to_owned).into(),
             current_user: user.into(),
+            identity: Identity {
+                session: role,
+                current: role,
+            },
             statement_timeout: None,
             lock_timeout: None,
             idle_timeout: None,
@@ -345,7 +352,7 @@ impl Runner {
 
     /// `SET` and `set_config`, or with no value `RESET`.
     pub fn set(&self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
-        let initial = Rc::clone(&self.session.initial_values);
+        let (initial, is_reset) = (Rc::clone(&self.session.initial_values), value.is_none());
         let value = value.or(initial.get(name)).unwrap_or_default();
         let normal = || {
             table::find(name)
@@ -357,8 +364,10 @@ impl Runner {
             "transaction_isolation" => modes.isolation = isolation_named(&normal()?),
             "transaction_read_only" => modes.read_only = Some(normal()? == "on"),
             "transaction_deferrable" => modes.deferrable = Some(normal()? == "on"),
-            "role" if value == "none" => {}
-            "role" | "session_authorization" => self.check_may_become(value)?,
+            name @ ("role" | "session_authorization") => {
+                let identity = self.identity_after(name, value, is_reset)?;
+                return self.take_on(identity, (name, value), local);
+            }
             "session_replication_role" if normal()? == "replica" => {
                 self.check_superuser("turn triggers off")?
             }
@@ -370,6 +379,22 @@ impl Runner {
         self.change_values(local, |values| values.set(name, value))?;
         self.remember_own_setting(name);
         Ok(())
+    }
+
+    fn take_on(&self, identity: Identity, (name, value): (&str, &str), local: bool) -> Result<()> {
+        let is_superuser = self.rights().has(identity.current, Attribute::Superuser);
+        self.change_values(local, |values| {
+            // What a commit leaves behind keeps its own session user.
+            let session = match name {
+                "role" => values.identity.session,
+                _ => identity.session,
+            };
+            let current = if value == "none" { session } else { identity.current };
+            values.identity = Identity { session, current };
+            values.describe("is_superuser", on_or_off(is_superuser));
+            values.set("role", "none")?;
+            values.set(name, value)
+        })
     }
 
     /// One of the application's own settings stays known when its value is undone, and is then empty.
@@ -410,12 +435,12 @@ impl Runner {
     pub fn reset_all(&self) -> Result<()> {
         self.change_values(false, |values| {
             let before = std::mem::replace(values, (*self.session.initial_values).clone());
-            for name in ["session_authorization", "role"] {
+            for name in ["session_authorization", "role", "is_superuser"] {
                 if let Some(text) = before.texts.get(name) {
                     values.put(name.to_owned(), text.to_string());
                 }
             }
-            values.current_user = before.current_user;
+            (values.current_user, values.identity) = (before.current_user, before.identity);
             for name in before
                 .texts
                 .into_keys()

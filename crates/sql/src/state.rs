@@ -43,6 +43,7 @@ pub struct SessionState {
     /// The temporary tables that a commit empties or drops.
     pub on_commit: RefCell<BTreeMap<Oid, OnCommit>>,
     pub routines: RoutineCache,
+    pub access: crate::roles::Access,
     pub secrets: RefCell<Secrets>,
     pub totals: Totals,
     /// What its statements draw on, and all that it keeps between them.
@@ -75,6 +76,7 @@ impl SessionState {
             notice_bytes: Cell::new(0),
             on_commit: RefCell::default(),
             routines: RoutineCache::default(),
+            access: Default::default(),
             secrets: RefCell::default(),
             totals: Totals::default(),
             memory: Memory::new(pool),

@@ -300,7 +300,7 @@ impl Runner {
     }
 
     fn written_search_path(&self) -> (Rc<[String]>, Rc<str>) {
-        (Rc::clone(&self.values().search_path), self.shown_user())
+        (Rc::clone(&self.values().search_path), self.current_user())
     }
 
     /// A plan that is good for the current schema, with its tables locked so that it stays good.
@@ -458,6 +458,7 @@ impl Runner {
         if is_restricted {
             self.check_may_write(command_name(plan.command()))?;
         }
+        self.check_sees_all_rows(plan)?;
         self.session.totals.note_plan(plan);
         self.trace_plan(plan)
     }
@@ -487,6 +488,7 @@ impl Runner {
             .columns()
             .and_then(<[_]>::first)
             .map_or(Type::TEXT, |column| column.ty.clone());
+        self.check_sees_all_rows(&plan)?;
         self.session.totals.note_plan(&plan);
         self.trace_plan(&plan)?;
         Ok((plan.evaluate(self, inputs.values, || self.snapshot())?, ty))

@@ -14,9 +14,11 @@ mod naming;
 mod pg_depend;
 mod pg_objects;
 mod pg_relations;
+mod pg_roles;
 mod pg_routines;
 mod pg_types;
 mod pg_views;
+mod policies;
 mod relations;
 mod resolutions;
 mod routines;
@@ -28,6 +30,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use siding_query::Relation;
+use siding_tables::rights::{DATABASE, Rights};
 use siding_tables::{Catalog, Oid};
 use siding_values::{Error, Result, Value};
 
@@ -37,12 +40,6 @@ pub(crate) use functions::functions;
 pub(crate) use naming::{object_name, object_oid};
 pub(crate) use statements::statements_for;
 pub(crate) use views::view_query;
-
-/// The first administrator, who owns everything.
-const OWNER: Oid = 10;
-
-/// The node's one database.
-const DATABASE: Oid = 16383;
 
 /// The OIDs of the catalogs themselves, by which `pg_depend` and `pg_description` say what kind an object is.
 mod class {
@@ -55,6 +52,7 @@ mod class {
     pub const EXTENSION: Oid = 3079;
     pub const LANGUAGE: Oid = 2612;
     pub const NAMESPACE: Oid = 2615;
+    pub const POLICY: Oid = 3256;
     pub const PROC: Oid = 1255;
     pub const REWRITE: Oid = 2618;
     pub const TRIGGER: Oid = 2620;
@@ -65,6 +63,7 @@ mod class {
 struct Reader<'a> {
     runner: &'a Runner,
     catalog: Arc<Catalog>,
+    rights: Arc<Rights>,
 }
 
 impl<'a> Reader<'a> {
@@ -72,15 +71,16 @@ impl<'a> Reader<'a> {
         Self {
             runner,
             catalog: runner.catalog(),
+            rights: runner.rights(),
         }
     }
 }
 
 type SharedRows = Arc<Vec<Vec<Value>>>;
 
-/// The rows of each relation that depends on the catalog alone, for the version of it that was last asked about.
+/// The rows of each relation that depends on the catalog and the rights alone, for the versions that were last asked about.
 #[derive(Default)]
-pub(crate) struct Cache(Mutex<BTreeMap<Oid, (u64, SharedRows)>>);
+pub(crate) struct Cache(Mutex<BTreeMap<Oid, ([u64; 2], SharedRows)>>);
 
 /// The system relation with this name.
 pub(crate) fn relation(schema: &str, name: &str) -> Option<Relation> {
@@ -92,7 +92,7 @@ pub(crate) fn rows(runner: &Runner, relation: Oid) -> Result<SharedRows> {
     let declared = declaration::with_oid(relation)
         .ok_or_else(|| Error::internal("no such system relation"))?;
     let (reader, cache) = (Reader::new(runner), &runner.engine().catalog_cache.0);
-    let version = reader.catalog.version();
+    let version = [reader.catalog.version(), reader.rights.version()];
     if let Some((_, rows)) = cache
         .lock()
         .get(&relation)
@@ -120,11 +120,16 @@ impl Reader<'_> {
             "pg_am" => pg_objects::pg_am(rows),
             "pg_attrdef" => self.pg_attrdef(rows),
             "pg_attribute" => self.pg_attribute(rows),
+            "pg_auth_members" => self.pg_auth_members(rows),
+            "pg_default_acl" => self.pg_default_acl(rows),
+            "pg_group" => self.pg_group(rows),
+            "pg_policy" => self.pg_policy(rows),
+            "pg_shseclabel" => self.pg_shseclabel(rows),
             "pg_cast" => pg_types::pg_cast(rows),
             "pg_range" => pg_types::pg_range(rows),
             "pg_class" => self.pg_class(rows),
             "pg_ts_config" => pg_objects::pg_ts_config(rows),
-            "pg_collation" => pg_objects::pg_collation(&self.catalog, rows),
+            "pg_collation" => pg_objects::pg_collation(self, rows),
             "pg_constraint" => self.pg_constraint(rows),
             "pg_database" => self.pg_database(rows),
             "pg_depend" => self.pg_depend(rows),
@@ -151,7 +156,8 @@ impl Reader<'_> {
         match name {
             "pg_seclabel" => self.pg_seclabel(rows)?,
             "pg_seclabels" => self.pg_seclabels(rows)?,
-            "pg_authid" | "pg_roles" => self.pg_roles(rows),
+            "pg_authid" | "pg_roles" | "pg_shadow" | "pg_user" => self.pg_roles(name, rows),
+            "pg_policies" => self.pg_policies(rows),
             "pg_available_extensions" => self.pg_available_extensions(rows),
             "pg_cursors" => self.pg_cursors(rows),
             "pg_db_role_setting" => self.pg_db_role_setting(rows),
@@ -162,7 +168,6 @@ impl Reader<'_> {
             "pg_prepared_statements" => self.pg_prepared_statements(rows),
             "pg_sequences" => self.pg_sequences(rows)?,
             "pg_settings" => self.pg_settings(rows),
-            "pg_shadow" | "pg_user" => self.pg_user(rows),
             "pg_stat_activity" => self.pg_stat_activity(rows),
             "pg_stat_database" => self.pg_stat_database(rows),
             "pg_stat_all_indexes" | "pg_stat_user_indexes" | "pg_statio_user_indexes" => {

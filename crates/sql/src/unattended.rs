@@ -1,6 +1,6 @@
 //! Running the schema's SQL with no client, for rows that came from other nodes.
 //!
-//! A default may do what a writer may. A check must give the same verdict on every node, so the functions that it calls run
+//! A default may do what its table's owner may. A check must give the same verdict on every node, so the functions that it calls run
 //! *confined*: they can bind no relation, and no built-in function that looks beyond its arguments and the time.
 //! A judge that is given a snapshot lets them read the tables that sync, too.
 //!
@@ -96,7 +96,7 @@ impl Unattended {
     fn session(&self, is_confined: bool, formats: Settings) -> Result<Rc<SessionState>> {
         let engine = self.engine()?;
         let login = engine.administrator();
-        let (connection, mut values) = (engine.database.connect(), Values::new(&login.name, true));
+        let (connection, mut values) = (engine.database.connect(), Values::new((&login.name, login.role), true));
         (values.default_modes.read_only, values.lock_timeout) = (is_confined, Some(LOCK_PATIENCE));
         connection.interrupt().set_lock_timeout(values.lock_timeout);
         values.formats = Rc::new(formats);
@@ -142,6 +142,7 @@ impl Interpreter for Unattended {
 
     fn default_value(
         &self,
+        table: u32,
         default: &Expr,
         settings: &Settings,
         interrupt: &Arc<Interrupt>,
@@ -154,7 +155,7 @@ impl Interpreter for Unattended {
             return Err(out_of_steps());
         }
         runner.step_limit = Some(StepLimit::new(DEFAULT_STEPS, interrupt));
-        let outcome = default.eval(&[], &runner);
+        let outcome = runner.as_owner(runner.rights().owner(table), || default.eval(&[], &runner));
         // A function may have turned the node's stopping into an error of its own.
         interrupt.check()?;
         if runner.is_out_of_steps() {

@@ -29,7 +29,7 @@ use siding_store::{BlobId, Direction, Loss, RowId, RowKey, ScopeId, TableId};
 use siding_values::{Error, Json, Result, Value};
 
 pub(crate) use self::describe::Describer;
-pub use self::describe::feed::{Feed, FeedRow};
+pub use self::describe::feed::{Feed, FeedRow, FeedSight};
 pub(crate) use self::describe::history::transaction_id;
 pub use self::describe::history::{HistoryRow, HistoryRows, parse_transaction_id};
 pub use self::describe::mass_deletes::{MassDelete, mass_deletes};

@@ -22,9 +22,10 @@ pub trait Interpreter: Send + Sync {
     fn are_safe(&self, heads: &[Dependency], patience: Duration) -> Result<bool>;
 
     /// Evaluates a column's default under these settings, for a row from a node that did not know the
-    /// column.
+    /// column. It has the rights of the table's owner.
     fn default_value(
         &self,
+        table: u32,
         default: &Expr,
         settings: &Settings,
         interrupt: &Arc<Interrupt>,

@@ -33,7 +33,7 @@ mod time;
 
 pub use conflicts::lost_updates::{LostUpdateQuery, count_lost_updates};
 pub use conflicts::{
-    Conflict, Feed, FeedRow, HistoryRow, HistoryRows, MassDelete, RemovedQuery, RemovedRow,
+    Conflict, Feed, FeedRow, FeedSight, HistoryRow, HistoryRows, MassDelete, RemovedQuery, RemovedRow,
     mass_deletes, parse_transaction_id,
 };
 pub use database::Database;
@@ -55,5 +55,6 @@ pub use read::snapshot::{Disagreement, Snapshot};
 pub use schema::catalog::{self, Catalog, Oid, Table};
 pub use schema::keys::KeyRange;
 pub use schema::large::{ATTACHMENT_BYTES, LARGE_VALUE_BYTES, is_stand_in};
+pub use schema::rights;
 pub use schema::scopes::deciding_columns;
 pub use siding_store::{Portion, Reader, RowId, Store, count_stored_keys};

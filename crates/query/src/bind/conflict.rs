@@ -165,9 +165,14 @@ impl Binder<'_> {
                         "constraint in ON CONFLICT clause has no associated index"
                     )
                 };
-                return Ok(Arbiters::Known(vec![
-                    constraint.index().ok_or_else(unindexed)?,
-                ]));
+                let index = constraint.index().ok_or_else(unindexed)?;
+                let keys = table.index(index).into_iter().flat_map(|it| &it.keys);
+                for slot in keys.filter_map(|it| Some(target.first + it.position()?)) {
+                    let mut columns = target.item.columns.iter();
+                    let column = columns.find(|it| it.expr.as_column() == Some(slot));
+                    column.inspect(|it| self.need_to_read(it));
+                }
+                return Ok(Arbiters::Known(vec![index]));
             }
         };
         let mut keys = self.placed(Place::stored("index expressions"), |binder| {

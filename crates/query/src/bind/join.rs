@@ -120,8 +120,10 @@ impl Binder<'_> {
                 take_column(&mut lefts, name, "left")?,
                 take_column(&mut rights, name, "right")?,
             );
-            self.depend_on_column(&left);
-            self.depend_on_column(&right);
+            for column in [&left, &right] {
+                self.depend_on_column(column);
+                self.need_to_read(column);
+            }
             let ty = shared_type([&left.expr.ty, &right.expr.ty].into_iter(), "JOIN/USING")?;
             let [one, other] = self.as_path_compares([left.expr.clone(), right.expr.clone()])?;
             conditions.push(Expr::binary("=", one, other, self)?);

@@ -27,6 +27,7 @@ impl Binder<'_> {
             built_in.name.schema = Some("pg_catalog".into());
             return self.host.data_type(&built_in);
         }
+        self.need_schema_of(&written.name)?;
         self.host.data_type(written)
     }
 

@@ -13,7 +13,7 @@ use crate::plan::{
 type TablesToLock = Vec<(TableSlots, RowLock, Wait)>;
 
 impl Binder<'_> {
-    pub(super) fn lock(&mut self, node: Node, clauses: &[ast::Locking]) -> Result<Node> {
+    pub(super) fn lock(&mut self, mut node: Node, clauses: &[ast::Locking]) -> Result<Node> {
         let mut tables: TablesToLock = Vec::new();
         for clause in clauses {
             let mode = clause.strength;
@@ -43,7 +43,13 @@ impl Binder<'_> {
                             wait
                         };
                     }
-                    None => tables.push((table, mode, wait)),
+                    None => {
+                        let entry = self.need_to_lock(&table);
+                        if let Some(secured) = entry.and_then(|it| self.secured(&table, it)) {
+                            self.hide_rows(&mut node, &secured, ast::PolicyCommand::Update)?;
+                        }
+                        tables.push((table, mode, wait))
+                    }
                 }
             }
         }

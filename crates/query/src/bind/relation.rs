@@ -9,7 +9,7 @@ use siding_syntax::ast;
 use siding_tables::catalog::{self, ScopeRule, View, array_type_oid, row_type_oid};
 use siding_tables::{Catalog, Oid, Table, TableLock};
 use siding_values::{
-    Coercion, Error, Expr, Field, Result, Text, Type, TypeName, Value, bail, error,
+    Coercion, Error, Expr, Field, NoSession, Result, Text, Type, TypeName, Value, bail, error,
 };
 
 use super::scope::{Column, Item, ROW_ID, WholeRow};
@@ -19,6 +19,7 @@ use crate::plan::{Access, Node, Scan, Step, TableSlots, VirtualScan};
 
 impl Binder<'_> {
     pub(super) fn relation(&mut self, name: &ast::Name) -> Result<Relation> {
+        self.need_schema_of(name)?;
         let used = self.used_when_stored().unwrap_or_default().iter();
         let mut named = used
             .filter_map(|oid| self.catalog.relation(*oid))
@@ -59,8 +60,23 @@ impl Binder<'_> {
         }
     }
 
-    /// The node that reads a relation, and the item by which it is known.
+    /// The node that reads the rows of a relation that the role may see, and the item by which it is known.
     pub(super) fn read_relation(
+        &mut self,
+        relation: &Relation,
+        alias: Option<&str>,
+    ) -> Result<(Node, Item)> {
+        let entry = self.begin_entry(relation);
+        self.needs_of(entry).reads = Some(Vec::new());
+        let (mut node, mut item) = self.read_all_rows(relation, alias)?;
+        self.end_entry(entry, &mut item);
+        if let Some(table) = item.table.as_ref().and_then(|it| self.secured(it, entry)) {
+            self.hide_rows(&mut node, &table, ast::PolicyCommand::Select)?;
+        }
+        Ok((node, item))
+    }
+
+    pub(super) fn read_all_rows(
         &mut self,
         relation: &Relation,
         alias: Option<&str>,
@@ -140,7 +156,7 @@ impl Binder<'_> {
         Ok((node, Item::new(alias, columns)))
     }
 
-    fn scan(&mut self, table: &Arc<Table>, alias: &str) -> (Node, Item) {
+    pub(super) fn scan(&mut self, table: &Arc<Table>, alias: &str) -> (Node, Item) {
         let (slots, mut columns) = self.table_slots(table, alias);
         if let Some(used) = self
             .used_when_stored()
@@ -205,16 +221,12 @@ impl Binder<'_> {
     pub(super) fn view(&mut self, view: &Arc<View>) -> Result<Output> {
         self.within_view(view, |binder, query| {
             let mut output = binder.query(query)?;
-            output.node.stands_apart |= query.with.is_some() || binder.is_barrier(view);
+            let is_barrier = has_option(view, "security_barrier");
+            output.node.stands_apart |= query.with.is_some() || is_barrier;
+            if is_barrier {
+                output.node = output.node.barrier(Vec::new());
+            }
             binder.as_declared(view, output)
-        })
-    }
-
-    /// Whether a view has the option `security_barrier`.
-    fn is_barrier(&self, view: &View) -> bool {
-        view.options.iter().any(|(name, value)| {
-            name == "security_barrier"
-                && Value::from_text(value, &Type::BOOL, self).is_ok_and(|it| it.is_true())
         })
     }
 
@@ -246,7 +258,10 @@ impl Binder<'_> {
         self.views.push(view.clone());
         let was_in_repeated_view = self.in_repeated_view;
         self.in_repeated_view |= !self.known_views.insert(view.oid);
+        let through = (!has_option(view, "security_invoker")).then_some(view.oid);
+        let outer = std::mem::replace(&mut self.through, through);
         let bound = bind(self, &query).map_err(Error::without_position)?;
+        self.through = outer;
         self.in_repeated_view = was_in_repeated_view;
         self.views.pop();
         self.levels = levels;
@@ -312,4 +327,10 @@ pub fn row_type(catalog: &Catalog, relation: Oid) -> Option<Type> {
         },
         fields,
     ))
+}
+
+/// Whether a view has an option such as `security_barrier` turned on.
+pub fn has_option(view: &View, option: &str) -> bool {
+    let is_on = |text| Value::from_text(text, &Type::BOOL, &NoSession).is_ok_and(|it| it.is_true());
+    (view.options.iter()).any(|(name, value)| name == option && is_on(value))
 }

@@ -8,6 +8,7 @@ use siding_tables::catalog::Parameter;
 use siding_values::{Error, Expr, ExprKind, Field, Result, Test, Text, Type, bail, error};
 
 use super::Binder;
+use super::privileges::Entry;
 use super::with::NamedQuery;
 use crate::OnAmbiguity;
 use crate::plan::{AggregateCall, Slot, TableSlots, Window};
@@ -126,6 +127,8 @@ pub struct Item {
     pub hidden: Vec<Column>,
     /// The slots that were handed out while it was bound.
     pub slots: Range<Slot>,
+    /// For a relation, where what is needed of it is listed.
+    pub entry: Option<Entry>,
 }
 
 /// What an item's name means as an expression.
@@ -146,6 +149,8 @@ pub struct Column {
     pub name: Text,
     pub expr: Expr,
     pub origin: Option<(Oid, i16)>,
+    /// For a relation's column, the [entry](Item::entry) and, unless it is hidden, its position.
+    pub entry: Option<(Entry, Option<usize>)>,
 }
 
 impl Column {
@@ -154,6 +159,7 @@ impl Column {
             name: Text::new(name),
             expr,
             origin: None,
+            entry: None,
         }
     }
 }
@@ -171,10 +177,10 @@ impl Item {
         let mut named = self.columns.iter().filter(|column| column.name == name);
         match (named.next(), named.next(), &self.table) {
             (Some(_), Some(_), _) => Err(ambiguous(name)),
-            (None, _, Some(table)) if name == ROW_ID => Ok(Some(Column::new(
-                name,
-                Expr::column(table.row_id(), Type::UUID),
-            ))),
+            (None, _, Some(table)) if name == ROW_ID => Ok(Some(Column {
+                entry: self.entry.map(|it| (it, None)),
+                ..Column::new(name, Expr::column(table.row_id(), Type::UUID))
+            })),
             (None, ..) if name == TABLE_OID && self.was_partitioned => Err(Error::unsupported(
                 "tableoid of a table that was imported with partitions",
             )),
@@ -272,6 +278,12 @@ impl Binder<'_> {
             (Some(column), _) => {
                 self.count_use(&column.expr)?;
                 self.depend_on_column(&column);
+                self.need_to_read(&column);
+                if let (Some(named), Some(offset)) = (&mut self.named_columns, position.0)
+                    && self.views.is_empty()
+                {
+                    named.push((offset, column.expr.clone()));
+                }
                 Ok(column)
             }
             (None, Some(variable)) => Ok(Column::new(name, variable?)),
@@ -302,7 +314,8 @@ impl Binder<'_> {
             [] => self.unqualified_column(&ROW_ID.to_owned()),
             _ => self.qualified_column(qualifiers, ROW_ID),
         };
-        let row_id = row_id.map_err(|_| ambiguous(name))?.map(|it| it.expr);
+        let row_id = row_id.map_err(|_| ambiguous(name))?;
+        let row_id = row_id.inspect(|it| self.need_to_read(it)).map(|it| it.expr);
         let slot = row_id.as_ref().and_then(Expr::as_column);
         let found = self.levels.iter().find_map(|level| {
             let table = level.tables().find(|it| Some(it.row_id()) == slot)?;
@@ -318,7 +331,7 @@ impl Binder<'_> {
         ];
         let function = ast::Name::qualified("siding", &name[1..]);
         let call = self.resolve_call(&function, arguments.into())?;
-        Ok(Some(Column::new(name, call)))
+        Ok(Some(Column::new(name, crate::needs::implied(call))))
     }
 
     /// `t.f` can mean `f(t)`, if that is a plain function.
@@ -498,6 +511,7 @@ impl Binder<'_> {
         for column in &columns {
             self.count_use(&column.expr)?;
             self.depend_on_column(column);
+            self.need_to_read(column);
         }
         Ok(columns)
     }
@@ -515,6 +529,7 @@ impl Binder<'_> {
     fn whole_row(&mut self, (level, item): (usize, usize)) -> Result<Expr> {
         self.levels[level].references += 1;
         let mut item = self.levels[level].items[item].clone();
+        self.need_whole_rows(&item);
         match &item.table {
             // Even in a view, this is the row as the table has it now, whatever columns have come or gone.
             Some(slots) => {
@@ -538,6 +553,7 @@ impl Binder<'_> {
             }
             WholeRow::Record => None,
             WholeRow::Fields(ref all) => {
+                all.iter().for_each(|it| self.need_to_read(it));
                 item.columns.clone_from(all);
                 None
             }

@@ -10,6 +10,7 @@ use siding_tables::catalog::{Timing, View};
 use siding_tables::{Table, TableLock};
 use siding_values::{Coercion, Error, Expr, ExprKind, Result, SqlState, Text, Type, bail, error};
 
+use super::privileges::Layer;
 use super::scope::{Column, Item, Level, Place, WholeRow};
 use super::{Binder, Output, at};
 use crate::plan::{Action, Node, Slot, Step, WriteTarget};
@@ -25,6 +26,8 @@ pub struct Target {
     pub item: Item,
     /// The conditions of the views on the way to the table, innermost first, and whether new rows must meet each.
     pub view_conditions: Vec<(Text, Expr, bool)>,
+    /// Innermost first.
+    pub layers: Vec<Layer>,
 }
 
 /// A column that INSERT gives a value for.
@@ -164,6 +167,7 @@ impl Binder<'_> {
     ) -> Result<Target> {
         let (oid, locks) = (relation.oid(), self.uses.locks.len());
         let instead = |trigger: &Arc<_>| crate::fires(trigger, Timing::InsteadOf, event);
+        let entry = self.begin_entry(relation);
         let mut target = match relation {
             Relation::Table(view) if view.materialized.is_some() => {
                 bail!(
@@ -176,7 +180,7 @@ impl Binder<'_> {
                 self.catalog.require_readable(oid, true)?;
                 self.uses.writes |= !table.is_temporary();
                 let first = self.slots.len();
-                let (node, item) = self.read_relation(relation, alias)?;
+                let (node, item) = self.read_all_rows(relation, alias)?;
                 // The stronger lock covers it.
                 self.uses.locks.truncate(locks);
                 Target {
@@ -185,10 +189,16 @@ impl Binder<'_> {
                     node,
                     item,
                     view_conditions: Vec::new(),
+                    layers: Vec::new(),
                 }
             }
             Relation::View(view) if self.catalog.triggers(oid).iter().any(instead) => {
-                self.triggered_view(view)?
+                let target = self.triggered_view(view)?;
+                // An INSERT does not run the view's query.
+                if event == Event::Insert {
+                    self.uses.needs.relations.truncate(entry + 1);
+                }
+                target
             }
             Relation::View(view) => self.within_view(view, |binder, query| {
                 binder.updatable_view(view, query, event)
@@ -202,6 +212,12 @@ impl Binder<'_> {
             }
         };
         self.need_lock(oid, TableLock::RowExclusive);
+        self.end_entry(entry, &mut target.item);
+        let width = target.relation.width();
+        let columns = target.item.columns.iter().map(|it| it.expr.as_column());
+        let positions = columns.map(|it| it?.checked_sub(target.first).filter(|it| *it < width));
+        let positions = positions.collect();
+        target.layers.push(Layer { entry, positions });
         target.item.name = Text::new(alias.unwrap_or(relation.name()));
         (target.item.relation, target.item.whole_row) =
             (alias.is_none().then_some(oid), WholeRow::Relation(oid));
@@ -227,6 +243,7 @@ impl Binder<'_> {
             node: node.project(assignments),
             item,
             view_conditions: Vec::new(),
+            layers: Vec::new(),
         })
     }
 
@@ -272,13 +289,11 @@ impl Binder<'_> {
                 _ => not_updatable(),
             })?;
         let conditions = self.filter(&select.filter)?;
-        let Output { node, columns } = self.as_declared(
-            view,
-            Output {
-                node: target.node.filter(conditions.clone()),
-                columns,
-            },
-        )?;
+        let mut node = target.node.filter(conditions.clone());
+        if super::has_option(view, "security_barrier") {
+            node = node.barrier(Vec::new());
+        }
+        let Output { node, columns } = self.as_declared(view, Output { node, columns })?;
 
         let option = view
             .options
@@ -318,7 +333,7 @@ impl Binder<'_> {
                     "nextval",
                     vec![Expr::constant(identity.sequence, Type::REGCLASS)],
                 )
-                .map(Some),
+                .map(|call| Some(crate::needs::implied(call))),
             (Some(sql), None) => siding_syntax::parse_expression(sql)
                 .and_then(|default| {
                     self.expression_in(Place::stored("DEFAULT expressions"), &default)
@@ -379,6 +394,7 @@ impl Binder<'_> {
     ) -> Result<Vec<Option<Expr>>> {
         let mut row = vec![None; target.relation.width()];
         for (column, value) in columns.iter().zip(values) {
+            self.need_to_write(target, Event::Insert, Some(column.position));
             target
                 .stored(column.position)
                 .inspect(|stored| self.depend_on(stored.oid));
@@ -517,6 +533,7 @@ impl Binder<'_> {
     ) -> Result<()> {
         let position = target.position(column)?;
         let name = target.column(position).0;
+        self.need_to_write(target, Event::Update, Some(position));
         target
             .stored(position)
             .inspect(|stored| self.depend_on(stored.oid));

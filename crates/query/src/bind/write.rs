@@ -272,7 +272,7 @@ impl Binder<'_> {
     fn write(&mut self, target: Target, parts: Parts, returning: &[ast::Target]) -> Result<Output> {
         let Parts {
             command,
-            input,
+            mut input,
             clauses,
             on_conflict,
             recheck,
@@ -300,6 +300,9 @@ impl Binder<'_> {
             column.expr = self.read(slot);
             returning.push((slot, value));
         }
+        let updates = on_conflict.iter().flat_map(|it| &it.update);
+        let is_read = self.complete_needs(&target, clauses.iter().chain(updates));
+        let entry = target.layers[0].entry;
         let checked = target
             .view_conditions
             .into_iter()
@@ -308,7 +311,7 @@ impl Binder<'_> {
             .map(|(view, condition, _)| (view, condition))
             .collect();
         let (first, target) = (target.first, target.relation);
-        let write = Write {
+        let mut write = Write {
             command,
             target,
             first,
@@ -316,8 +319,10 @@ impl Binder<'_> {
             on_conflict,
             recheck,
             view_checks,
+            row_checks: Vec::new(),
             returning,
         };
+        self.secure_write(&mut input, &mut write, (entry, is_read))?;
         Ok(Output {
             node: input.then(Step::Write(Box::new(write))),
             columns,

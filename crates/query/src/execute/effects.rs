@@ -338,9 +338,9 @@ impl Effects {
         &mut self,
         host: &dyn Host,
         writer: &Writer,
-        old: &LockedRow,
-        new: &mut Vec<Value>,
+        (old, new): (&LockedRow, &mut Vec<Value>),
         set: SetColumns,
+        check: impl FnOnce(&[Value]) -> Result<()>,
     ) -> Result<bool> {
         host.transaction()
             .require_writable(&self.catalog, writer.table()?)?;
@@ -348,6 +348,7 @@ impl Effects {
         if !self.before_change(host, writer, old, new)? {
             return Ok(false);
         }
+        check(new)?;
         // Nothing tells what a trigger has made its total from.
         let kept = totals
             .iter()
@@ -650,7 +651,7 @@ impl Effects {
                 by_action: &columns,
                 ..SetColumns::default()
             };
-            self.update(host, &writer, &child, &mut new, set)?;
+            self.update(host, &writer, (&child, &mut new), set, |_| Ok(()))?;
         }
         self.note_end(host, &writer);
         Ok(())

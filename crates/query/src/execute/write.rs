@@ -15,6 +15,7 @@ use super::additions::{
 use super::buffer::Overwritten;
 use super::effects::{Effects, Writer};
 use super::lock::still_qualifies;
+use super::row_checks::{check_found_row, check_new_row};
 use super::scan::{as_row_id, row_id_value};
 use super::{Input, Operator, Run, evaluate_lazily_into};
 use crate::copying::hidden_choices::has_hidden_choice;
@@ -179,6 +180,9 @@ impl<'p> WriteRows<'p> {
         run: &Run,
         frame: &mut [Value],
     ) -> Result<bool> {
+        if let (Command::Merge, Some(event)) = (self.write.command, action.event()) {
+            check_found_row(self.write, event, run, frame)?;
+        }
         match (action, old) {
             (Action::Insert(values), _) => {
                 values
@@ -218,7 +222,11 @@ impl<'p> WriteRows<'p> {
                                 adds_to(value, total, (shared, run.shared.plan))
                             }),
                         };
-                        effects(run).update(run.session(), &writer, old, &mut self.row, set)?
+                        let write = self.write;
+                        let check =
+                            |row: &[Value]| check_new_row(write, (Event::Update, row), run, frame);
+                        let rows = (old, &mut self.row);
+                        effects(run).update(run.session(), &writer, rows, set, check)?
                     }
                     Old::Shown(old) => writer.instead(run.session(), Some(old), &mut self.row)?,
                 };
@@ -365,6 +373,7 @@ impl<'p> WriteRows<'p> {
         if !writer.before(run.session(), None, &mut self.row)? {
             return Ok(false);
         }
+        check_new_row(self.write, (Event::Insert, &self.row), run, frame)?;
         loop {
             if let Some(on_conflict) = &self.write.on_conflict
                 && let Some(is_written) = self.resolve_conflict(table, on_conflict, run, frame)?
@@ -413,6 +422,8 @@ impl<'p> WriteRows<'p> {
             frame[write.first..write.row_id()].clone_from_slice(&existing.values);
             frame[write.row_id()] = row_id_value(id);
             frame[on_conflict.excluded + self.row.len()] = row_id_value(id);
+            // PostgreSQL tests the WHERE first, and so shows it a hidden row.
+            check_found_row(write, Event::Update, run, frame)?;
             for (view, condition) in &on_conflict.visible {
                 if !condition.test(frame, run)? {
                     bail!(

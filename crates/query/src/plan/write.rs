@@ -22,7 +22,19 @@ pub struct Write {
     pub recheck: Vec<Recheck>,
     /// The conditions of views `WITH CHECK OPTION`, each with its view's name.
     pub view_checks: Vec<(Text, Expr)>,
+    pub row_checks: Vec<RowCheck>,
     pub returning: Vec<(Slot, Expr)>,
+}
+
+/// What row-level security demands of a row that is written. It reads the row from the target's slots.
+#[derive(Clone, Debug)]
+pub struct RowCheck {
+    pub event: Event,
+    /// Otherwise it is of the row that a MERGE or an ON CONFLICT has found.
+    pub is_of_new_row: bool,
+    /// The name of a restrictive policy.
+    pub policy: Option<Text>,
+    pub condition: Expr,
 }
 
 #[derive(Clone, Debug)]
@@ -220,6 +232,7 @@ impl Write {
             .iter()
             .chain(visible)
             .for_each(|(_, expr)| visit(expr));
+        self.row_checks.iter().for_each(|it| visit(&it.condition));
         self.returning.iter().for_each(|(_, expr)| visit(expr));
     }
 
@@ -246,6 +259,9 @@ impl Write {
             .iter_mut()
             .chain(visible)
             .for_each(|(_, expr)| visit(expr));
+        for check in &mut self.row_checks {
+            visit(&mut check.condition);
+        }
         self.returning.iter_mut().for_each(|(_, expr)| visit(expr));
     }
 }

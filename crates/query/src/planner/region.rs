@@ -72,7 +72,7 @@ impl<'a> Region<'a> {
                 .any(|condition| planner.is_volatile(condition))
         };
         match &node.step {
-            Step::Filter(conditions) if is_movable(conditions) => {
+            Step::Filter(conditions) if is_movable(conditions) && !node.is_barrier => {
                 self.add_conditions(conditions, None);
                 self.gather(planner, &node.inputs[0], room);
             }

@@ -32,6 +32,8 @@ pub struct Facts<'a> {
     snapshot: &'a Snapshot,
     context: &'a dyn Context,
     samples: RefCell<Vec<(Oid, Option<Arc<Sample>>)>>,
+    /// Whether some rows are hidden from the statement, so that its plan must not tell which values are common.
+    pub hides_rows: bool,
 }
 
 /// Whether an expression can be evaluated while planning, with nothing to show for it.
@@ -58,6 +60,7 @@ impl<'a> Facts<'a> {
             snapshot,
             context,
             samples: RefCell::default(),
+            hides_rows: false,
         }
     }
 
@@ -75,6 +78,7 @@ impl<'a> Facts<'a> {
         let sample = self.sample(table)?;
         let column = sample.column(*position)?;
         let found = match question {
+            Question::Equal(..) | Question::Between(..) if self.hides_rows => return None,
             Question::Equal(_, values) => self.count_equal(column, values)?,
             Question::Between(_, bounds) => self
                 .count_between(column, bounds)?

@@ -1,6 +1,6 @@
 //! Attachment columns: making one, listing and fetching their values, and reading one that only a conflict has.
 
-use siding_tables::{RowId, Snapshot, Table, TableLock, Wait, from_store};
+use siding_tables::{FeedSight, RowId, Snapshot, Table, TableLock, Wait, from_store};
 use siding_values::{Call, Context, Result, Value, bail, error, quote_identifier};
 
 use super::{administrator, from_network, row_id, rules};
@@ -111,13 +111,19 @@ fn rows_to_fetch(runner: &Runner, table: &Table, condition: &str) -> Result<Stri
 /// The rows of `siding.attachments`.
 pub(super) fn rows(runner: &Runner, snapshot: &Snapshot) -> Result<Vec<Vec<Value>>> {
     let catalog = runner.catalog();
-    let mut rows = Vec::new();
+    let (mut rows, mut judge) = (Vec::new(), runner.row_judge());
     for table in catalog.tables() {
+        let sight = runner.authority().sight_of(table.oid, &catalog);
         let columns = table.columns.iter().enumerate();
         for (position, column) in columns.filter(|(_, column)| column.is_attachment) {
             let table_name = Value::from(rules::table_name(&catalog, table));
             let column_name = Value::text(&column.name);
             for attachment in snapshot.attachments(table, position)? {
+                if sight != FeedSight::Everything
+                    && !judge.shows(table.oid, attachment.row_id, &Value::Null)?
+                {
+                    continue;
+                }
                 rows.push(vec![
                     table_name.clone(),
                     column_name.clone(),
@@ -141,6 +147,12 @@ pub(super) fn read_attachment(call: &Call) -> Result<Value> {
         );
     };
     let row = RowId(u128::from_be_bytes(*row));
+    // Under row-level security the bytes may be those of a hidden version of the row.
+    let table = runner.transaction.snapshot().table_of_row(row)?;
+    let sight = table.map(|it| runner.authority().sight_of(it, &runner.catalog()));
+    if sight != Some(FeedSight::Everything) && !runner.sees_all_rows() {
+        return Err(crate::roles::permission_denied("function", "read_attachment"));
+    }
     runner.trace_row(row)?;
     let snapshot = runner.transaction.snapshot();
     if let Some((kept, table, was_private)) =

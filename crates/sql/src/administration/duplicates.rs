@@ -1,5 +1,6 @@
 //! `siding.set_duplicates` and `siding.discard`.
 
+use siding_tables::rights::Privilege;
 use siding_tables::{TableLock, Wait};
 use siding_values::{Call, Library, Result, Value, bail};
 
@@ -51,8 +52,6 @@ fn set_duplicates(call: &Call) -> Result<Value> {
 fn discard(call: &Call) -> Result<Value> {
     let runner = runner(call)?;
     runner.check_may_write("siding.discard()")?;
-    runner
-        .transaction
-        .discard(row_argument(call)?)
-        .map(Value::from)
+    let row = row_argument(call)?;
+    Ok((runner.may_settle_row(row, Privilege::Delete)? && runner.transaction.discard(row)?).into())
 }

@@ -1,6 +1,6 @@
 //! `siding.features`, and enabling one.
 
-use siding_members::{Feature, TEST_FEATURE, known_features, listed};
+use siding_members::{Feature, ROLES_FEATURE, TEST_FEATURE, known_features, listed};
 use siding_tables::{Snapshot, from_members, from_store};
 use siding_values::{Body, Call, Library, Result, Value, error};
 
@@ -28,6 +28,9 @@ fn enable_feature(call: &Call) -> Result<Value> {
     let runner = lasting_administrator(call)?;
     let membership = runner.engine().network.membership();
     let too_old = (membership.enable_feature(call.text(0))).map_err(from_members)?;
+    if call.text(0) == ROLES_FEATURE && runner.transaction.require_full_depot().is_ok() {
+        runner.record_owners_of_earlier_functions()?;
+    }
     if let Some(nodes) = listed(too_old.iter().map(|it| &it.name)) {
         let warning = error!(
             WARNING,

@@ -141,7 +141,9 @@ fn changes(call: &Call) -> Result<Rows> {
     };
     let snapshot = runner.statement_snapshot();
     let position = Value::from(snapshot.feed_position()?.to_string());
-    let feed = snapshot.changes(after)?;
+    let mut feed = snapshot.changes(after)?;
+    let (authority, catalog) = (runner.authority(), runner.catalog());
+    feed.limit_to(|table| authority.sight_of(table, &catalog));
     for table in feed.tables_with_rows() {
         runner.trace_listed_row(table, false)?;
     }
@@ -160,6 +162,11 @@ fn last_write(call: &Call, read: fn(&LastWrite) -> Result<Value>) -> Result<Valu
     let runner = runner(call)?;
     let (snapshot, table) = (runner.statement_snapshot(), runner.table(call.oid(1))?);
     let (row, is_returned) = (row_argument(call)?, call.bool(2));
+    if !siding_query::is_implied(call.function)
+        && !runner.row_judge().shows(table.oid, row, &Value::Null)?
+    {
+        return Ok(Value::Null);
+    }
     // RETURNING sees what its own statement has written.
     let is_own = is_returned && runner.transaction.snapshot().has_own_changes(&table, row);
     let write = snapshot.last_write(&table, row, is_own)?;

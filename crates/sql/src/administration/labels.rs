@@ -57,6 +57,10 @@ pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Rela
         let snapshot = runner.snapshot();
         let broken = snapshot.tables_that_break_constraints()?;
         for (table, children) in snapshot.dumped_children(&broken)? {
+            // They have values of its rows.
+            if runner.authority().sight_of(table, catalog) != siding_tables::FeedSight::Everything {
+                continue;
+            }
             let list = serde_json::to_string(&children).expect("numbers serialise");
             entries
                 .entry(table)
@@ -95,6 +99,11 @@ impl Runner {
         }
         if let (Object::Relation(RelationKind::View, name), Some(PARTITION)) = (object, label) {
             return self.make_partition(name);
+        }
+        if let (Object::Role(name), Some(super::ON_TABLETS) | None) = (object, label) {
+            self.check_superuser("label a role")?;
+            self.check_own_code("change roles")?;
+            return self.allow_on_tablets(name, label.is_some());
         }
         let Object::Relation(RelationKind::Table, name) = object else {
             return Err(Error::unsupported(

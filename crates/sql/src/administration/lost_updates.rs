@@ -2,6 +2,7 @@
 
 use siding_query::{VirtualCursor, VirtualRead};
 use siding_tables::catalog::MergePolicy;
+use siding_tables::rights::Privilege;
 use siding_tables::{LostUpdateQuery, RowId, Snapshot, TableLock, Wait};
 use siding_values::{Call, Library, Result, Value, bail, error};
 
@@ -89,15 +90,17 @@ fn dismiss_update(call: &Call) -> Result<Value> {
         Some(Value::TimestampTz(time)) => Some(*time),
         _ => None,
     };
-    let dismissed = runner
-        .transaction
-        .dismiss_update(row_argument(call)?, written_at);
-    dismissed.map(Value::from)
+    let row = row_argument(call)?;
+    let may_dismiss = runner.may_settle_row(row, Privilege::Update)?;
+    Ok((may_dismiss && runner.transaction.dismiss_update(row, written_at)?).into())
 }
 
 /// `siding.row_data(row_id)`.
 fn row_data(call: &Call) -> Result<Value> {
     let (runner, row) = (runner(call)?, row_argument(call)?);
+    if !runner.may_see_row(row)? {
+        return Ok(Value::Null);
+    }
     runner.trace_row(row)?;
     runner.transaction.snapshot().row_data(row)
 }

@@ -90,6 +90,7 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
         advice::rows,
     ),
     ("features", features::COLUMNS, features::rows),
+    ("roles", super::roles::COLUMNS, super::roles::rows),
 ];
 
 /// The same for those that are too large to be read at once. Their OIDs follow the others'.

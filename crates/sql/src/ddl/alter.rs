@@ -10,6 +10,7 @@ use siding_tables::catalog::{
     Constraint, ConstraintKind, Definition, Enabled, Index, Relation, TableDefinition, Trigger,
     View,
 };
+use siding_tables::rights::Topic;
 use siding_tables::{Table, TableLock};
 use siding_values::{Error, Result, bail};
 
@@ -143,9 +144,9 @@ impl Runner {
         actions.sort_by_key(|action| pass(action));
         for action in actions {
             match (&relation, action) {
-                // No object has an owner, and every sequence is logged.
-                (_, TableAction::Owner(_) | TableAction::AsItIs)
-                | (Relation::Sequence(_), TableAction::SetLogged(_)) => {}
+                (_, TableAction::Owner(owner)) => self.set_owner(relation.oid(), owner)?,
+                // Every sequence is logged.
+                (_, TableAction::AsItIs) | (Relation::Sequence(_), TableAction::SetLogged(_)) => {}
                 (Relation::Table(table), _)
                     if table.materialized.is_none() || only_advises(action) =>
                 {
@@ -268,6 +269,12 @@ impl Runner {
             TableAction::SetLogged(logged) => self.set_logged(table, *logged),
             TableAction::Cluster(index) => self.cluster_on(table, index.as_deref()),
             TableAction::ReplicaIdentity(identity) => self.set_replica_identity(table, identity),
+            TableAction::RowSecurity(is_on) => {
+                self.set_row_security(table.oid, Topic::RowSecurity, *is_on)
+            }
+            TableAction::ForceRowSecurity(is_on) => {
+                self.set_row_security(table.oid, Topic::ForcedRowSecurity, *is_on)
+            }
             TableAction::Owner(_) | TableAction::AsItIs => Ok(()),
         }
     }

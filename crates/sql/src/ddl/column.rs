@@ -484,6 +484,7 @@ impl Runner {
     }
 
     fn check_type_may_change(&self, table: &Table, position: usize, new: &Type) -> Result<()> {
+        self.check_may_use_type(new)?;
         let column = &table.columns[position];
         let catalog = self.transaction.catalog_with_all_users_of(&[table.oid]);
         let mut generated = table
@@ -511,6 +512,11 @@ impl Runner {
             bail!(
                 FEATURE_NOT_SUPPORTED,
                 "cannot alter type of a column used by a function or procedure"
+            );
+        } else if (catalog.policies()).any(|it| it.depends_on().any(|used| used == column.oid)) {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot alter type of a column used in a policy definition"
             );
         } else if generated.any(|expression| expression.bound.columns().contains(&position)) {
             return Err(Error::unsupported(

@@ -137,6 +137,10 @@ impl Target {
             Definition::Collation(collation) => format!("collation {}", collation.name),
             Definition::Extension(extension) => format!("extension {}", extension.name),
             Definition::Setting(setting) => format!("setting {}", setting.name),
+            Definition::Policy(policy) => {
+                let table = catalog.relation(policy.table).map_or("", Relation::name);
+                format!("policy {} on table {table}", policy.name)
+            }
             Definition::Comment(_) => "a comment".to_owned(),
         }
     }
@@ -358,6 +362,10 @@ impl Runner {
                 .filter(|it| it.routine.depends_on().contains(&oid))
                 .map(|it| it.oid),
         );
+        found.add_parts(catalog.policies_of(oid).iter().map(|policy| policy.oid));
+        let policies = catalog.policies();
+        let policies = policies.filter(|it| it.depends_on().any(|used| used == oid));
+        found.add_others(policies.map(|it| it.oid));
         found.add_parts(catalog.triggers(oid).iter().map(|trigger| trigger.oid));
         if let Some(table) = catalog.table(oid) {
             found.add_parts(table.columns.iter().map(|column| column.oid));

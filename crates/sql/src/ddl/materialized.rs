@@ -151,7 +151,11 @@ impl Runner {
     }
 
     fn populate(&self, view: Oid) -> Result<()> {
-        self.foreign_if(true, || self.load_from_query(view))
+        let load = || self.foreign_if(true, || self.load_from_query(view));
+        match self.rights().stated_owner(view) {
+            Some(owner) => self.as_owner(owner, load),
+            None => load(),
+        }
     }
 
     fn load_from_query(&self, view: Oid) -> Result<()> {

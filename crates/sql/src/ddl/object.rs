@@ -1,11 +1,11 @@
 //! Finds the object that DROP, COMMENT or ALTER names.
 
 use siding_syntax::ast::{Name, Object, RelationKind, RoutineKind};
-use siding_tables::catalog::{Definition, Relation};
+use siding_tables::catalog::{Definition, Relation, Routine};
 use siding_tables::{Oid, TableLock, Wait};
 use siding_values::{Error, Result, SqlState, bail, error};
 
-use super::{constraint, routine};
+use super::{constraint, policy, routine};
 use crate::names::{column_position, undefined_relation, undefined_schema, written};
 use crate::runner::Runner;
 
@@ -20,6 +20,7 @@ pub fn noun(object: &Object) -> &'static str {
         Object::Relation(RelationKind::Index, _) => "index",
         Object::Relation(RelationKind::Sequence, _) => "sequence",
         Object::Trigger { .. } => "trigger",
+        Object::Policy { .. } => "policy",
         Object::Schema(_) => "schema",
         Object::Type(_) => "type",
         Object::Domain(_) | Object::DomainConstraint { .. } => "domain",
@@ -31,6 +32,18 @@ pub fn noun(object: &Object) -> &'static str {
         Object::Extension(_) => "extension",
         Object::Database(_) => "database",
         Object::Role(_) => "role",
+    }
+}
+
+pub fn noun_of(relation: &Relation) -> &'static str {
+    noun(&Object::Relation(kind_of(relation), Name::default()))
+}
+
+pub fn noun_of_routine(routine: &Routine) -> &'static str {
+    match routine.aggregate {
+        Some(_) => "aggregate",
+        None if routine.is_procedure => "procedure",
+        None => "function",
     }
 }
 
@@ -88,6 +101,10 @@ impl Runner {
             Object::Trigger { table, name } => {
                 let table = self.relation_to_change(table, mode)?.oid();
                 routine::trigger_named(&self.catalog(), table, name)?.oid
+            }
+            Object::Policy { table, name } => {
+                let table = self.lock_table(table, mode)?;
+                policy::policy_named(&self.catalog(), &table, name)?.oid
             }
             Object::Schema(name) => match self.catalog().schema_named(name) {
                 Some(schema) => schema.oid,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use siding_syntax::ast::{Name, Object};
 use siding_tables::catalog::{
-    Constraint, Definition, Index, Relation, Schema, Sequence, TEMPORARY_SCHEMA, Trigger, View,
+    Constraint, Definition, Index, Policy, Relation, Schema, Sequence, TEMPORARY_SCHEMA, Trigger, View,
 };
 use siding_tables::{Oid, TableLock, Wait};
 use siding_values::{Error, Result, bail};
@@ -59,6 +59,9 @@ impl Runner {
                     bail!(DUPLICATE_OBJECT, "trigger \"{new}\" already exists");
                 }
                 self.store(Definition::Trigger(Trigger { name, ..trigger }))
+            }
+            Some(Definition::Policy(policy)) => {
+                self.store(Definition::Policy(Policy { name, ..policy }))
             }
             Some(definition) => self.relocate(definition, None, Some(new)),
         }

@@ -97,6 +97,7 @@ impl Runner {
             Some(old) => check_replacement(&old.routine, &routine).map(|()| old.oid)?,
         };
         let old = catalog.function(oid);
+        old.map_or(Ok(()), |it| self.check_owner(it.oid))?;
         routine.owner = old.and_then(|it| it.routine.owner.clone());
         // Any node may repeat a statement that changes nothing.
         if old.is_none_or(|it| it.routine != routine) {

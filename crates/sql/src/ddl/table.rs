@@ -8,6 +8,7 @@ use siding_tables::catalog::{
     Column, Constraint, ConstraintKind, Definition, ObjectKind, Replication, ScopeRule, Sequence,
     TEMPORARY_SCHEMA, TableAdvice, TableDefinition, Timing,
 };
+use siding_tables::rights::Privilege;
 use siding_tables::{Oid, Table, TableLock};
 use siding_values::{Field, Result, bail, error};
 
@@ -340,6 +341,7 @@ impl Runner {
         self.check_may_write("TRUNCATE TABLE")?;
         let tables = self.tables_to_truncate(names, cascade)?;
         for table in &tables {
+            self.check_any(table.oid, &[Privilege::Truncate])?;
             self.transaction.require_writable(&self.catalog(), table)?;
             self.transaction.note_write_attempt(table.oid);
         }
@@ -363,6 +365,7 @@ impl Runner {
                 .filter(owned)
                 .filter(|_| restart_identity)
             {
+                self.check_owner(sequence.oid)?;
                 self.restart_sequence(sequence.oid, sequence.start)?;
             }
         }
@@ -374,6 +377,7 @@ impl Runner {
     fn tables_to_truncate(&self, names: &[ast::Name], cascade: bool) -> Result<Vec<Arc<Table>>> {
         let mut tables: Vec<Arc<Table>> = Vec::new();
         for name in names {
+            self.check_any_on_name(name, &[Privilege::Truncate])?;
             let table = self.lock_table(name, TableLock::AccessExclusive)?;
             if tables.iter().all(|other| other.oid != table.oid) {
                 tables.push(table);

@@ -26,6 +26,7 @@ impl Runner {
         let schema = self.creation_schema(&create.name, create.temporary || reads_temporary)?;
         let oid = match catalog.relation_named(schema, name) {
             Some(Relation::View(old)) if create.or_replace => {
+                self.check_owner(old.oid)?;
                 self.transaction
                     .lock_table(old.oid, TableLock::AccessExclusive, Wait::Block)?;
                 // Another session may have renamed, replaced or dropped it during the wait.

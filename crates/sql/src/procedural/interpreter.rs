@@ -267,7 +267,7 @@ impl<'a> Frame<'a> {
         let error = match outcome {
             Ok(flow) => return Ok(flow),
             Err(error) if self.runner.attempt_was_stopped.get() => return Err(error),
-            Err(error) => error,
+            Err(error) => self.runner.without_hidden_values(error),
         };
         let covers = |conditions: &Vec<Option<SqlState>>| {
             conditions

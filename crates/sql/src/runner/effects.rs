@@ -13,7 +13,7 @@ use siding_values::{Result, Value};
 
 use super::Runner;
 use crate::Notification;
-use crate::logins::RoleChange;
+use crate::logins::Change;
 use crate::memory::Budget;
 use crate::procedural::Postponed;
 
@@ -26,7 +26,8 @@ pub enum Effect {
     Listen(String),
     /// With no channel, all of them.
     Unlisten(Option<String>),
-    Role(Box<RoleChange>),
+    /// Something has been stated about a role or a privilege.
+    Right(Box<Change>),
     /// A constraint trigger is to fire before the commit.
     Postponed(Rc<Postponed>),
     /// It has fired, and a rollback of its work makes it due again.
@@ -73,10 +74,10 @@ impl Runner {
         self.defer_holding(effect, &[Value::text(channel.unwrap_or_default())])
     }
 
-    /// The roles that this transaction has defined or dropped, in order.
-    pub fn role_changes(&self) -> Vec<RoleChange> {
+    /// What this transaction has stated about roles and privileges, in order.
+    pub fn changes_of_rights(&self) -> Vec<Change> {
         let change = |effect: &Effect| match effect {
-            Effect::Role(change) => Some(RoleChange::clone(change)),
+            Effect::Right(change) => Some(Change::clone(change)),
             _ => None,
         };
         self.effects.borrow().iter().filter_map(change).collect()
@@ -114,6 +115,8 @@ impl Runner {
         for effect in self.effects.borrow_mut().drain(first..).rev() {
             if let Effect::Fired(postponed) = effect {
                 postponed.has_fired.set(false);
+            } else if let Effect::Right(_) = effect {
+                self.session.access.forget_view();
             } else if let Effect::Restarted {
                 sequence,
                 last_value,
@@ -159,6 +162,8 @@ impl Runner {
             }
         }
         self.send_notifications();
+        let catalog = || self.session.connection.catalog();
+        self.session.access.keep(self.changes_of_rights(), catalog);
         self.effects.take();
     }
 

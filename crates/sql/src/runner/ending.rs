@@ -6,6 +6,7 @@ use siding_syntax::ast::OnCommit;
 use siding_values::{Result, SqlState, bail};
 
 use super::Runner;
+use crate::logins::Layer;
 use crate::memory::Budget;
 use crate::settings::{Modes, Values};
 
@@ -77,7 +78,7 @@ impl Runner {
             .connection
             .interrupt()
             .set_limits(None, self.values().lock_timeout);
-        self.commit_in_place()
+        (self.commit_in_place()).map_err(|error| self.without_hidden_values(error))
     }
 
     /// Whether only procedures and DO blocks are running, in a transaction that is theirs alone.
@@ -140,8 +141,10 @@ impl Runner {
         self.current_snapshot.take();
         let _notifying = self.take_turn_to_notify()?;
         let logins = &self.engine().logins;
-        let end_sessions = |login: &str| self.engine().end_sessions_of(login);
-        let outcome = match logins.commit(&self.transaction, self.role_changes(), end_sessions) {
+        let end_sessions = |dropped| self.engine().end_sessions(|role| role == dropped);
+        let mut changes = self.changes_of_rights();
+        changes.retain(|it| Layer::of(&it.fact) != Layer::Session);
+        let outcome = match logins.commit(&self.transaction, changes, end_sessions) {
             // Strict mode's peers have not confirmed it, but it is committed.
             Err(error) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => Err(error),
             outcome => Ok(outcome?),

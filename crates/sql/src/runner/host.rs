@@ -3,8 +3,9 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use siding_query::{Firing, Host, Relation, VirtualCursor, VirtualRead};
+use siding_query::{Firing, Host, Needs, Relation, VirtualCursor, VirtualRead};
 use siding_syntax::ast;
+use siding_tables::catalog::Policy;
 use siding_tables::{Oid, Snapshot, Transaction};
 use siding_values::{
     Call, Context, EnumLabel, Function, Result, Settings, SqlState, Type, Value, error,
@@ -151,6 +152,22 @@ impl Host for Runner {
         found
     }
 
+    fn rights_version(&self) -> u64 {
+        self.authority().version()
+    }
+
+    fn permit(&self, needs: &Needs) -> Result<()> {
+        self.check_needs(needs)
+    }
+
+    fn permit_name(&self, name: &ast::Name) -> Result<()> {
+        self.check_may_name(name)
+    }
+
+    fn policies(&self, table: Oid, through: Option<Oid>) -> Option<Vec<Arc<Policy>>> {
+        self.policies_for(table, through)
+    }
+
     fn collation(
         &self,
         name: &siding_syntax::ast::Name,
@@ -191,7 +208,7 @@ impl Host for Runner {
         } else if self.catalog().sequence(relation).is_some() {
             let (last_value, is_called) = self.transaction.sequence_position(relation)?;
             vec![vec![last_value.into(), 0.into(), is_called.into()]]
-        } else if let Some(rows) = crate::administration::rows(self, relation, snapshot) {
+        } else if let Some(rows) = self.listed_rows(relation, snapshot) {
             rows?
         } else {
             return crate::system::rows(self, relation);
@@ -205,7 +222,7 @@ impl Host for Runner {
         snapshot: &Snapshot,
         read: &VirtualRead,
     ) -> Result<Option<VirtualCursor>> {
-        crate::administration::open(relation, snapshot, read).transpose()
+        self.open_list(relation, snapshot, read).transpose()
     }
 
     fn note_stored_row(

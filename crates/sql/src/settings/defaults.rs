@@ -1,6 +1,6 @@
 //! The values that settings have when a session starts: `ALTER DATABASE .. SET` and `ALTER ROLE .. SET`.
 //!
-//! The database's are part of the schema, and so the same on every node. A role's belong to its node, as the role does.
+//! The database's are part of the schema, and so the same on every node. A role's are wherever the role is.
 
 use siding_syntax::ast::{self, SetValue};
 use siding_tables::Catalog;
@@ -8,7 +8,6 @@ use siding_tables::catalog::{Definition, ObjectKind, Setting};
 use siding_values::{Error, Result, bail};
 
 use super::{Values, table};
-use crate::logins::Role;
 use crate::runner::Runner;
 
 /// These decide a session's rights, which a schema that came from another node must not.
@@ -32,11 +31,15 @@ impl Values {
     }
 
     /// Puts the database's defaults in force, and then the role's.
-    pub fn apply_defaults(&mut self, catalog: &Catalog, role: &Role) {
+    pub fn apply_defaults<'a>(
+        &mut self,
+        catalog: &'a Catalog,
+        of_role: impl Iterator<Item = (&'a String, &'a String)>,
+    ) {
         let of_database = catalog
             .settings()
             .map(|setting| (&setting.name, &setting.value));
-        for (name, value) in of_database.chain(&role.settings) {
+        for (name, value) in of_database.chain(of_role) {
             if !RIGHTS.contains(&name.to_ascii_lowercase().as_str())
                 && let Err(error) = self.set(name, value)
             {
@@ -73,10 +76,7 @@ impl Runner {
         }
         let is_replaced = |other: &String| name.as_ref().is_none_or(|name| name == other);
         match role {
-            Some(role) => self.change_role_settings(&self.role_name(role), |settings| {
-                settings.retain(|name, _| !is_replaced(name));
-                settings.extend(new);
-            }),
+            Some(role) => self.change_role_settings(role, is_replaced, new),
             None => self.change_database_settings(is_replaced, new),
         }
     }

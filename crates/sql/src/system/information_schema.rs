@@ -1,6 +1,7 @@
 //! The views of `information_schema`: the same facts as in `pg_catalog`, in the SQL standard's terms.
 
 mod constraints;
+mod privileges;
 
 use siding_syntax::Brackets;
 use siding_tables::Oid;
@@ -35,18 +36,18 @@ impl Reader<'_> {
             }
             "domain_constraints" => self.domain_constraints(rows),
             "domains" => self.standard_domains(rows),
-            "enabled_roles" => self
-                .runner
-                .roles()
-                .values()
-                .for_each(|role| row!(rows, role_name: &role.name)),
+            "applicable_roles" => self.applicable_roles(rows),
+            "column_privileges" => self.column_privileges(rows, true),
+            "role_column_grants" => self.column_privileges(rows, false),
+            "enabled_roles" => self.enabled_roles(rows),
             "information_schema_catalog_name" => row!(rows, catalog_name: self.database_name()),
             "key_column_usage" => self.key_column_usage(rows),
             "parameters" => self
                 .routines()
                 .for_each(|routine| self.parameters(rows, &routine)),
             "referential_constraints" => self.referential_constraints(rows),
-            "role_table_grants" | "table_privileges" => self.table_privileges(rows),
+            "role_table_grants" => self.table_privileges(rows, false),
+            "table_privileges" => self.table_privileges(rows, true),
             "routines" => self
                 .routines()
                 .for_each(|routine| self.standard_routine(rows, &routine)),
@@ -106,14 +107,11 @@ impl Reader<'_> {
     }
 
     fn schemata(&self, rows: &mut Rows) {
-        let owner = self.owner_name();
-        for (_, name) in self.schemas() {
-            let owner = if name == "public" {
-                "pg_database_owner"
-            } else {
-                &owner
-            };
-            row!(rows, catalog_name: self.database_name(), schema_name: name, schema_owner: owner);
+        let authority = self.runner.authority();
+        for (oid, name) in self.schemas() {
+            if authority.may_use_schema(oid, &self.catalog) || authority.owns(oid) {
+                row!(rows, catalog_name: self.database_name(), schema_name: name, schema_owner: self.owner_name(oid));
+            }
         }
     }
 
@@ -126,6 +124,10 @@ impl Reader<'_> {
 
     fn tables(&self, rows: &mut Rows) {
         for relation in self.tables_and_views() {
+            let columns = std::iter::once(&relation).flat_map(|it| self.attributes(it));
+            if !self.has_any_privilege(&relation, columns.map(|it| it.place())) {
+                continue;
+            }
             self.start(rows, "table", relation.schema, relation.name);
             let kind = if relation.kind == 'v' {
                 "VIEW"
@@ -139,30 +141,12 @@ impl Reader<'_> {
         }
     }
 
-    fn table_privileges(&self, rows: &mut Rows) {
-        let owner = self.owner_name();
-        for relation in self.tables_and_views() {
-            for privilege in [
-                "INSERT",
-                "SELECT",
-                "UPDATE",
-                "DELETE",
-                "TRUNCATE",
-                "REFERENCES",
-                "TRIGGER",
-            ] {
-                self.start(rows, "table", relation.schema, relation.name);
-                set!(rows,
-                    grantor: &owner, grantee: &owner, privilege_type: privilege, is_grantable: "YES",
-                    with_hierarchy: yes_or_no(privilege == "SELECT"),
-                );
-            }
-        }
-    }
-
     fn columns(&self, rows: &mut Rows) {
         for relation in self.tables_and_views() {
             for attribute in self.attributes(&relation) {
+                if !self.has_any_privilege(&relation, [attribute.place()].into_iter()) {
+                    continue;
+                }
                 self.start(rows, "table", relation.schema, relation.name);
                 set!(rows,
                     column_name: &attribute.name, ordinal_position: attribute.number, is_identity: "NO",

@@ -12,7 +12,7 @@ use siding_values::{
 };
 
 use super::routines::{self, ListedRoutine};
-use super::{OWNER, Reader, pg_objects};
+use super::{Reader, pg_objects};
 use crate::extensions;
 use crate::names::{SYSTEM_SCHEMAS, parse_name, undefined_relation, undefined_schema};
 use crate::runner::Runner;
@@ -352,24 +352,11 @@ impl Reader<'_> {
     }
 
     pub(super) fn find_role(&self, name: &str) -> Result<Oid> {
-        let found = self.runner.roles().remove(name);
-        found
-            .map(|role| role.oid)
-            .ok_or_else(|| error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"))
+        let found = self.rights.role_named(name);
+        found.ok_or_else(|| crate::roles::undefined_role(name))
     }
 
     pub(super) fn role_name(&self, oid: Oid) -> Option<String> {
-        if oid == pg_objects::DATABASE_OWNER {
-            return Some("pg_database_owner".into());
-        }
-        self.runner
-            .roles()
-            .into_values()
-            .find(|role| role.oid == oid)
-            .map(|role| role.name)
-    }
-
-    pub(super) fn owner_name(&self) -> String {
-        self.role_name(OWNER).unwrap_or_default()
+        self.rights.name(oid).map(str::to_owned)
     }
 }

@@ -1,5 +1,6 @@
 //! The catalogs of schemas and comments, and of the things that a database has a fixed few of.
 
+use siding_tables::rights::{Kind, Place};
 use siding_tables::Oid;
 use siding_tables::catalog::{Comment, Definition, PUBLIC_SCHEMA};
 use siding_values::{Type, Value};
@@ -9,9 +10,6 @@ use super::{DATABASE, Reader, class};
 use crate::administration::labels;
 use crate::extensions;
 use crate::names::{CATALOG_SCHEMA, SIDING_SCHEMA};
-
-/// The role that stands for whoever owns the database. It owns `public`.
-pub const DATABASE_OWNER: Oid = 6171;
 
 pub const HEAP: Oid = 2;
 pub const PLPGSQL_EXTENSION: Oid = 13_559;
@@ -128,7 +126,7 @@ pub fn pg_language(rows: &mut Rows) {
     }
 }
 
-pub fn pg_collation(catalog: &siding_tables::Catalog, rows: &mut Rows) {
+pub fn pg_collation(reader: &Reader, rows: &mut Rows) {
     for (oid, name) in COLLATIONS {
         let locale =
             (oid != DEFAULT_COLLATION).then_some(if name == "ucs_basic" { "C" } else { name });
@@ -138,10 +136,11 @@ pub fn pg_collation(catalog: &siding_tables::Catalog, rows: &mut Rows) {
     for (oid, locale) in siding_values::Collation::predefined() {
         row!(rows, oid: oid, collname: format!("{locale}-x-icu"), collprovider: 'i', colliculocale: locale);
     }
-    for collation in catalog.collations() {
+    for collation in reader.catalog.collations() {
         row!(rows,
             oid: collation.oid, collname: &collation.name, collnamespace: collation.schema, collprovider: 'i',
             colliculocale: &collation.rules.locale, collisdeterministic: collation.rules.is_deterministic,
+            collowner: reader.owner(collation.oid),
         );
     }
 }
@@ -161,7 +160,8 @@ pub struct Description<'a> {
 
 impl Reader<'_> {
     pub(super) fn pg_database(&self, rows: &mut Rows) {
-        row!(rows, oid: DATABASE, datname: self.database_name());
+        row!(rows, oid: DATABASE, datname: self.database_name(), datdba: self.owner(DATABASE));
+        set!(rows, datacl: self.acl(DATABASE, Place::Whole, Kind::Database));
     }
 
     pub(super) fn pg_extension(&self, rows: &mut Rows) {
@@ -170,7 +170,7 @@ impl Reader<'_> {
         }
         for (extension, available) in extensions::installed(&self.catalog) {
             row!(rows, oid: extension.oid, extname: available.name, extnamespace: extension.schema);
-            set!(rows, extversion: available.version);
+            set!(rows, extversion: available.version, extowner: self.owner(extension.oid));
         }
     }
 
@@ -187,13 +187,7 @@ impl Reader<'_> {
     pub(super) fn pg_namespace(&self, rows: &mut Rows) {
         for (oid, name) in self.schemas() {
             row!(rows, oid: oid, nspname: name);
-            if oid == PUBLIC_SCHEMA {
-                let rights = Value::array([
-                    "pg_database_owner=UC/pg_database_owner",
-                    "=U/pg_database_owner",
-                ]);
-                set!(rows, nspowner: DATABASE_OWNER, nspacl: rights);
-            }
+            set!(rows, nspowner: self.owner(oid), nspacl: self.acl(oid, Place::Whole, Kind::Schema));
         }
     }
 
@@ -281,6 +275,7 @@ impl Reader<'_> {
             Some(Definition::Collation(_)) => class::COLLATION,
             Some(Definition::Extension(_)) => class::EXTENSION,
             Some(Definition::Trigger(_)) => class::TRIGGER,
+            Some(Definition::Policy(_)) => class::POLICY,
             Some(Definition::Function(_)) => class::PROC,
             _ if self.catalog.schema(oid).is_some() => class::NAMESPACE,
             _ if self.runner.type_by_oid(oid).is_some_and(|ty| {

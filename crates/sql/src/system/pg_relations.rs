@@ -5,6 +5,8 @@ use siding_tables::catalog::{
     ReplicaIdentity, Timing, Trigger,
 };
 use siding_tables::{Oid, Table};
+use siding_tables::rights::{Kind, Place, Subject, Topic};
+use crate::roles::kind_of;
 use siding_values::{Type, Value};
 
 use super::declaration::{Rows, array_or_null, options, row, set};
@@ -63,6 +65,16 @@ impl Reader<'_> {
                 relpersistence: self.persistence(&relation),
                 relnatts: self.attributes(&relation).last().map_or(0, |last| last.number),
                 relhasrules: matches!(relation.kind, 'v' | 'm'), relhastriggers: self.has_triggers(&relation),
+            );
+            let (owned, kind) = match relation.origin {
+                Origin::Composite(composite) => (composite.oid, Kind::Table),
+                Origin::User(found) => (relation.oid, kind_of(found)),
+                Origin::System(_) => (relation.oid, Kind::Table),
+            };
+            let is_on = |topic| self.rights.is_restricted(Subject::Object(relation.oid), &topic);
+            set!(rows,
+                relowner: self.owner(owned), relacl: self.acl(relation.oid, Place::Whole, kind),
+                relrowsecurity: is_on(Topic::RowSecurity), relforcerowsecurity: is_on(Topic::ForcedRowSecurity),
             );
             match relation.origin {
                 Origin::User(Relation::Table(table)) => {
@@ -126,7 +138,8 @@ impl Reader<'_> {
                 }
                 next = attribute.number.saturating_add(1);
                 add_attribute(rows, &relation, &attribute);
-                set!(rows, attcollation: self.collation_of(&attribute));
+                let acl = self.acl(relation.oid, attribute.place(), Kind::Table);
+                set!(rows, attcollation: self.collation_of(&attribute), attacl: acl);
             }
         }
     }

@@ -2,13 +2,14 @@
 
 use siding_tables::Oid;
 use siding_tables::catalog::{Parameter, ParameterMode};
+use siding_tables::rights::{Kind, Place};
 use siding_values::{Body, Type, Value, Volatility, builtins};
 
 use super::declaration::{Rows, options, row};
 use super::pg_objects::language_oid;
 use super::pg_relations::node_tree;
 use super::routines::declared;
-use super::{OWNER, Reader};
+use super::Reader;
 
 impl Reader<'_> {
     pub(super) fn pg_proc(&self, rows: &mut Rows) {
@@ -36,10 +37,12 @@ impl Reader<'_> {
                     .element()
                     .unwrap_or_else(|| last.data_type.clone())
             });
-            let owner = routine.owner.as_ref().filter(|_| routine.security_definer);
+            let goes_by_name = routine.security_definer && self.rights.stated_owner(function.oid).is_none();
+            let owner = routine.owner.as_ref().filter(|_| goes_by_name);
             let owner = owner.and_then(|name| self.find_role(name).ok());
             row!(rows,
-                proowner: owner.unwrap_or(OWNER),
+                proowner: owner.unwrap_or_else(|| self.owner(function.oid)),
+                proacl: self.acl(function.oid, Place::Whole, Kind::Function),
                 oid: function.oid, proname: function.name, pronamespace: function.schema, prokind: function.kind,
                 prolang: language_oid(&routine.language), proconfig: options(&routine.settings),
                 prosrc: if routine.bound_body.is_some() { "" } else { &routine.body },

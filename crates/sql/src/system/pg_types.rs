@@ -3,6 +3,7 @@
 use siding_syntax::Brackets;
 use siding_tables::Oid;
 use siding_tables::catalog::UserType;
+use siding_tables::rights::{Kind, Place};
 use siding_values::{BUILTIN_TYPES, Category, Coercion, Definition, Type, builtin_casts, oid};
 
 use super::Reader;
@@ -107,8 +108,7 @@ impl Reader<'_> {
             let Some(ty) = self.catalog.data_type(definition.oid()) else {
                 continue;
             };
-            add_array(rows, &ty, definition.schema());
-            add_type(rows, &ty, definition.schema());
+            self.add_own_type(rows, &ty, definition.schema(), definition.oid());
             if let UserType::Domain(domain) = definition {
                 let default = domain.default.as_ref();
                 set!(rows,
@@ -127,10 +127,19 @@ impl Reader<'_> {
             else {
                 continue;
             };
-            add_array(rows, &ty, relation.schema);
-            add_type(rows, &ty, relation.schema);
+            let owned = self.catalog.user_type(ty.oid()).map_or(relation.oid, UserType::oid);
+            self.add_own_type(rows, &ty, relation.schema, owned);
             set!(rows, typrelid: relation.oid);
         }
+    }
+
+    /// Adds its array type, and then the type, with the owner of `owned`.
+    fn add_own_type(&self, rows: &mut Rows, ty: &Type, schema: Oid, owned: Oid) {
+        for listed in ty.array().iter().chain([ty]) {
+            add_type(rows, listed, schema);
+            set!(rows, typowner: self.owner(owned));
+        }
+        set!(rows, typacl: self.acl(ty.oid(), Place::Whole, Kind::Type));
     }
 
     pub(super) fn pg_enum(&self, rows: &mut Rows) {

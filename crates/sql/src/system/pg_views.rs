@@ -1,11 +1,11 @@
 //! The views of `pg_catalog`: summaries of the schema, and the state of the node and of the session.
 
 use siding_syntax::Brackets;
+use siding_tables::rights::{MONITOR, Privilege, Subject, Topic};
 use siding_tables::{AdvisoryKey, LockedThing, Oid, Table};
 use siding_values::{Context, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
 use super::declaration::{Rows, options, row, set};
-use super::pg_objects::DATABASE_OWNER;
 use super::relations::Listed;
 use super::{DATABASE, Reader};
 use crate::settings::{DEFINITIONS, Kind};
@@ -27,11 +27,11 @@ impl Reader<'_> {
     }
 
     pub(super) fn pg_tables(&self, rows: &mut Rows) {
-        let owner = self.owner_name();
         for relation in self.relations_of_kind('r') {
             self.start_in(rows, relation.schema);
             set!(rows,
-                tablename: relation.name, tableowner: &owner, hasrules: false, rowsecurity: false,
+                tablename: relation.name, tableowner: self.owner_name(relation.oid), hasrules: false,
+                rowsecurity: self.rights.is_restricted(Subject::Object(relation.oid), &Topic::RowSecurity),
                 hasindexes: relation.table().is_some_and(|table| !table.indexes.is_empty()),
                 hastriggers: self.has_triggers(&relation),
             );
@@ -39,11 +39,10 @@ impl Reader<'_> {
     }
 
     pub(super) fn pg_views(&self, rows: &mut Rows) {
-        let owner = self.owner_name();
         for relation in self.relations_of_kind('v') {
             let definition = self.view_definition(relation.oid, Brackets::All);
             self.start_in(rows, relation.schema);
-            set!(rows, viewname: relation.name, viewowner: &owner, definition: definition);
+            set!(rows, viewname: relation.name, viewowner: self.owner_name(relation.oid), definition: definition);
         }
     }
 
@@ -54,7 +53,7 @@ impl Reader<'_> {
             };
             self.start_in(rows, table.schema);
             set!(rows,
-                matviewname: &table.name, matviewowner: self.owner_name(), hasindexes: !table.indexes.is_empty(),
+                matviewname: &table.name, matviewowner: self.owner_name(table.oid), hasindexes: !table.indexes.is_empty(),
                 ispopulated: materialized.populated, definition: self.view_definition(table.oid, Brackets::All),
             );
         }
@@ -73,16 +72,17 @@ impl Reader<'_> {
     }
 
     pub(super) fn pg_sequences(&self, rows: &mut Rows) -> Result<()> {
-        let owner = self.owner_name();
         for sequence in self.catalog.sequences() {
             let (last_value, is_called) =
                 self.runner.transaction.sequence_position(sequence.oid)?;
+            let reading = [Privilege::Select, Privilege::Usage];
+            let may_read = self.runner.check_any(sequence.oid, &reading).is_ok();
             self.start_in(rows, sequence.schema);
             set!(rows,
-                sequencename: &sequence.name, sequenceowner: &owner, data_type: sequence.data_type.oid(),
+                sequencename: &sequence.name, sequenceowner: self.owner_name(sequence.oid), data_type: sequence.data_type.oid(),
                 start_value: sequence.start, min_value: sequence.minimum, max_value: sequence.maximum,
                 increment_by: sequence.increment, cycle: sequence.cycle, cache_size: sequence.cache,
-                last_value: is_called.then_some(last_value),
+                last_value: (is_called && may_read).then_some(last_value),
             );
         }
         Ok(())
@@ -104,45 +104,6 @@ impl Reader<'_> {
                 self.start_in(rows, table.schema);
                 set!(rows, relid: table.oid, relname: &table.name, indexrelid: index.oid, indexrelname: &index.name);
             }
-        }
-    }
-
-    /// Fills `pg_roles` or `pg_authid`. Neither shows a password's verifier.
-    pub(super) fn pg_roles(&self, rows: &mut Rows) {
-        let mut add = |oid: Oid, name: &str, superuser: bool, login: bool, settings: Vec<_>| {
-            row!(rows,
-                oid: oid, rolname: name, rolsuper: superuser, rolinherit: true, rolcreaterole: superuser,
-                rolcreatedb: superuser, rolcanlogin: login, rolreplication: superuser, rolbypassrls: superuser,
-                rolconnlimit: -1, rolpassword: "********",
-            );
-            // `pg_authid` lacks it.
-            rows.offer("rolconfig", options(&settings));
-        };
-        add(
-            DATABASE_OWNER,
-            "pg_database_owner",
-            false,
-            false,
-            Vec::new(),
-        );
-        for role in self.runner.roles().into_values() {
-            add(
-                role.oid,
-                &role.name,
-                role.superuser,
-                role.can_login,
-                Vec::from_iter(role.settings),
-            );
-        }
-    }
-
-    /// Fills `pg_user` or `pg_shadow`.
-    pub(super) fn pg_user(&self, rows: &mut Rows) {
-        for role in self.runner.roles().values().filter(|role| role.can_login) {
-            row!(rows,
-                usename: &role.name, usesysid: role.oid, usecreatedb: role.superuser, usesuper: role.superuser,
-                userepl: role.superuser, usebypassrls: role.superuser, passwd: "********",
-            );
         }
     }
 
@@ -183,16 +144,16 @@ impl Reader<'_> {
     }
 
     pub(super) fn pg_stat_activity(&self, rows: &mut Rows) {
-        let roles = self.runner.roles();
+        let authority = self.runner.authority();
         let locks = self.runner.engine().database.list_locks(&self.catalog);
         for activity in self.runner.engine().activities() {
             let progress = activity.progress.lock().clone();
             row!(rows,
                 datid: DATABASE, datname: self.database_name(), pid: activity.process_id, usename: &activity.user,
-                usesysid: roles.get(&activity.user).map(|role| role.oid),
+                usesysid: activity.role,
                 application_name: &progress.application_name, query: "<insufficient privilege>",
             );
-            if !self.runner.is_superuser() && !self.runner.acts_as(&activity.user) {
+            if !authority.acts_as(activity.role) && !authority.inherits(MONITOR) {
                 continue;
             }
             let address = activity.address.map(|address| address.ip().to_string());
@@ -263,11 +224,10 @@ impl Reader<'_> {
             .catalog
             .settings()
             .map(|setting| (setting.name.clone(), setting.value.clone()));
-        let of_roles = self
-            .runner
-            .roles()
-            .into_values()
-            .map(|role| (0, role.oid, Vec::from_iter(role.settings)));
+        let of_roles = self.roles().map(|(role, _)| {
+            let settings = self.rights.settings(role);
+            (0, role, Vec::from_iter(settings.map(|it| (it.0.clone(), it.1.clone()))))
+        });
         for (database, role, settings) in of_roles.chain([(DATABASE, 0, of_database.collect())]) {
             if !settings.is_empty() {
                 row!(rows, setdatabase: database, setrole: role, setconfig: options(&settings));

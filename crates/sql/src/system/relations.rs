@@ -6,6 +6,7 @@ use siding_query::VirtualRelation;
 use siding_tables::catalog::{
     Column, Composite, Index, KeySource, Relation, TEMPORARY_SCHEMA, UserType, row_type_oid,
 };
+use siding_tables::rights::Place;
 use siding_tables::{Oid, Table};
 use siding_values::Type;
 
@@ -39,6 +40,13 @@ pub struct Attribute<'a> {
     pub ty: Type,
     /// The details, for a column of a table.
     pub column: Option<&'a Column>,
+}
+
+impl Attribute<'_> {
+    /// What grants on it are filed under.
+    pub fn place(&self) -> Place {
+        Place::Column(self.column.map_or(self.number as Oid, |it| it.oid))
+    }
 }
 
 impl<'a> Listed<'a> {

@@ -58,7 +58,7 @@ fn rewritten_query(
 }
 
 /// Rewrites a stored statement so that, even if it is stored anew, it means what it meant when it came to depend on these objects.
-fn qualify(reader: &Reader, depends_on: &[Oid], statement: &mut DataStatement) {
+pub(super) fn qualify(reader: &Reader, depends_on: &[Oid], statement: &mut DataStatement) {
     // Only a trial shows which names stay without a qualifier.
     let mut trial = Qualifier::new(reader, depends_on);
     trial.statement(&mut statement.clone());
@@ -793,7 +793,7 @@ pub(super) fn selection(columns: impl Iterator<Item = Expr>, source: FromItem) -
 }
 
 /// The SELECT that names a query's results.
-fn first_select(query: &mut Query) -> Option<&mut Select> {
+pub(super) fn first_select(query: &mut Query) -> Option<&mut Select> {
     match &mut query.body {
         QueryBody::Select(select) => Some(select),
         QueryBody::Values(_) => None,

@@ -133,6 +133,42 @@ pub enum Definition {
         revoke: bool,
         admin_option: bool,
     },
+    /// `REASSIGN OWNED`.
+    ReassignOwned {
+        roles: Vec<Role>,
+        heir: Role,
+    },
+    DropOwned {
+        roles: Vec<Role>,
+        cascade: bool,
+    },
+    CreatePolicy {
+        policy: Box<PolicyClauses>,
+        command: PolicyCommand,
+        is_permissive: bool,
+    },
+    AlterPolicy(Box<PolicyClauses>),
+}
+
+/// What CREATE POLICY and ALTER POLICY have in common.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PolicyClauses {
+    pub name: String,
+    pub table: Name,
+    /// Empty if ALTER POLICY leaves them.
+    pub roles: Vec<Role>,
+    pub using: Option<Expr>,
+    pub check: Option<Expr>,
+}
+
+/// What a policy is for. The catalog stores this, so the order is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PolicyCommand {
+    All,
+    Select,
+    Insert,
+    Update,
+    Delete,
 }
 
 /// An object, as DROP, COMMENT, RENAME and GRANT name it.
@@ -142,6 +178,7 @@ pub enum Object {
     Column { table: Name, name: String },
     Constraint { table: Name, name: String },
     Trigger { table: Name, name: String },
+    Policy { table: Name, name: String },
     DomainConstraint { domain: Name, name: String },
     Schema(String),
     Type(Name),
@@ -353,6 +390,11 @@ pub struct RoleOptions {
     pub bypass_row_security: Option<bool>,
     pub connection_limit: Option<i32>,
     pub valid_until: Option<String>,
+    /// `IN ROLE`.
+    pub groups: Vec<Role>,
+    /// `ROLE`, and `ADMIN`.
+    pub members: Vec<Role>,
+    pub admins: Vec<Role>,
 }
 
 /// GRANT or REVOKE of privileges.
@@ -364,6 +406,9 @@ pub struct Grant {
     pub target: GrantTarget,
     pub grantees: Vec<Role>,
     pub grant_option: bool,
+    /// `GRANTED BY`.
+    pub grantor: Option<Role>,
+    pub cascade: bool,
 }
 
 /// What privileges are granted on.
@@ -372,9 +417,23 @@ pub enum GrantTarget {
     Objects(Vec<Object>),
     AllTablesIn(Vec<String>),
     AllSequencesIn(Vec<String>),
-    AllRoutinesIn(Vec<String>),
+    AllRoutinesIn(RoutineKind, Vec<String>),
     /// `ALTER DEFAULT PRIVILEGES`.
-    Future,
+    Future {
+        roles: Vec<Role>,
+        schemas: Vec<String>,
+        kind: FutureKind,
+    },
+}
+
+/// What default privileges are for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FutureKind {
+    Tables,
+    Sequences,
+    Functions,
+    Types,
+    Schemas,
 }
 
 /// What `CREATE COLLATION` makes one from.

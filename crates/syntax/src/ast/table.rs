@@ -224,7 +224,11 @@ pub enum TableAction {
     /// `CLUSTER ON index`, or `SET WITHOUT CLUSTER`.
     Cluster(Option<String>),
     ReplicaIdentity(ReplicaIdentity),
-    /// Asks for what is so of every table: no OIDs, no row-level security, the default tablespace.
+    /// `ENABLE` or `DISABLE ROW LEVEL SECURITY`.
+    RowSecurity(bool),
+    /// `FORCE` or `NO FORCE ROW LEVEL SECURITY`.
+    ForceRowSecurity(bool),
+    /// Asks for what is so of every table: no OIDs, the default tablespace.
     AsItIs,
 }
 

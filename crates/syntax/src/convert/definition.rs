@@ -117,9 +117,17 @@ pub(super) fn definition(node: Node) -> Result<Definition> {
             if_exists: drop.missing_ok,
         },
         Node::GrantStmt(grant) => Definition::Grant(rights::grant(grant)?),
-        Node::AlterDefaultPrivilegesStmt(alter) => {
-            Definition::Grant(rights::grant(required(alter.action())?)?)
-        }
+        Node::AlterDefaultPrivilegesStmt(alter) => rights::default_privileges(alter)?,
+        Node::ReassignOwnedStmt(reassign) => Definition::ReassignOwned {
+            roles: rights::roles(reassign.roles())?,
+            heir: role(reassign.newrole())?,
+        },
+        Node::DropOwnedStmt(drop) => Definition::DropOwned {
+            roles: rights::roles(drop.roles())?,
+            cascade: cascades(drop.behavior),
+        },
+        Node::CreatePolicyStmt(create) => rights::create_policy(create)?,
+        Node::AlterPolicyStmt(alter) => rights::alter_policy(alter)?,
         Node::AlterDatabaseSetStmt(alter) => set_default(alter.dbname(), None, alter.setstmt())?,
         Node::AlterRoleSetStmt(alter) => {
             refuse_if(alter.role().is_none(), "ALTER ROLE ALL")?;
@@ -141,7 +149,6 @@ fn unsupported_statement(node: Node) -> Error {
         Node::DefineStmt(_) => "defining a base type, an operator or an object of text search",
         Node::CreateCastStmt(_) => "CREATE CAST",
         Node::CreateRangeStmt(_) => "defining a range type",
-        Node::CreatePolicyStmt(_) | Node::AlterPolicyStmt(_) => "row-level security",
         Node::CreateStatsStmt(_) => "CREATE STATISTICS",
         Node::RuleStmt(_) => "CREATE RULE",
         Node::ClusterStmt(_) => "CLUSTER",
@@ -367,6 +374,7 @@ pub(super) fn object(kind: ObjectType::Type, node: Node) -> Result<Object> {
         OBJECT_COLUMN => member().map(|(table, name)| Object::Column { table, name })?,
         OBJECT_TABCONSTRAINT => member().map(|(table, name)| Object::Constraint { table, name })?,
         OBJECT_TRIGGER => member().map(|(table, name)| Object::Trigger { table, name })?,
+        OBJECT_POLICY => member().map(|(table, name)| Object::Policy { table, name })?,
         OBJECT_DOMCONSTRAINT => {
             let pair = list(node)?;
             let domain = object_name(required(pair.first())?)?;
@@ -402,6 +410,10 @@ fn renamed(rename: &nodes::RenameStmt) -> Result<Object> {
             name,
         },
         OBJECT_TRIGGER => Object::Trigger {
+            table: relation(rename.relation())?,
+            name,
+        },
+        OBJECT_POLICY => Object::Policy {
             table: relation(rename.relation())?,
             name,
         },

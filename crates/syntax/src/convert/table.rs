@@ -431,7 +431,13 @@ fn table_action(command: &nodes::AlterTableCmd) -> Result<TableAction> {
                 _ => ReplicaIdentity::Index(text(identity.name())),
             })
         }
-        AT_DropOids | AT_DisableRowSecurity | AT_NoForceRowSecurity => TableAction::AsItIs,
+        AT_EnableRowSecurity | AT_DisableRowSecurity => {
+            TableAction::RowSecurity(command.subtype == AT_EnableRowSecurity)
+        }
+        AT_ForceRowSecurity | AT_NoForceRowSecurity => {
+            TableAction::ForceRowSecurity(command.subtype == AT_ForceRowSecurity)
+        }
+        AT_DropOids => TableAction::AsItIs,
         AT_SetTableSpace => check_placement(command.name(), None).map(|()| TableAction::AsItIs)?,
         AT_SetAccessMethod => {
             check_placement(None, command.name()).map(|()| TableAction::AsItIs)?
@@ -481,9 +487,6 @@ fn column_action(command: &nodes::AlterTableCmd) -> Result<ColumnAction> {
         AT_DropExpression => ColumnAction::DropExpression {
             if_exists: command.missing_ok,
         },
-        AT_EnableRowSecurity | AT_ForceRowSecurity => {
-            return Err(Error::unsupported("row-level security"));
-        }
         AT_AttachPartition | AT_DetachPartition => return Err(Error::unsupported("partitioning")),
         _ => return Err(Error::unsupported("this form of ALTER TABLE")),
     })

@@ -38,6 +38,7 @@ mod repair;
 mod replication;
 mod rescoping;
 mod restoring;
+mod rights;
 mod rows;
 mod schema_right;
 mod set_aside;
@@ -140,6 +141,7 @@ struct State {
     timing: Timing,
     definitions: Vec<(Tick, Oid, Cells)>,
     schema_right: SchemaRight,
+    rights: crate::rights::RightsChange,
     /// The children that an action of each foreign key has left to its parent's twin.
     left_to_twins: foldhash::HashSet<(Oid, siding_store::RowId)>,
     /// Those in doubt that a cascade is about to give a new key, which says nothing of whose they are.

@@ -397,5 +397,6 @@ pub(super) fn late_default(
         ));
     }
     check_author_of_default(&snapshot.stored, column.oid, &fill.expression)?;
-    interpreter.default_value(&fill.expression, &fill.settings, &snapshot.reader.interrupt)
+    let interrupt = &snapshot.reader.interrupt;
+    interpreter.default_value(column.table, &fill.expression, &fill.settings, interrupt)
 }

@@ -39,6 +39,7 @@ pub(super) fn may_govern(catalog: &Catalog, oid: Oid, table: &Table) -> bool {
         Definition::Trigger(_)
         | Definition::Sequence(_)
         | Definition::View(_)
+        | Definition::Policy(_)
         | Definition::Comment(_)
         | Definition::Setting(_) => false,
     }

@@ -29,7 +29,7 @@ use self::objects::Objects;
 use super::layout::Layout;
 pub use advice::*;
 pub use definition::*;
-pub use identity::{ObjectKind, array_type_oid, is_users, row_type_oid};
+pub use identity::{ObjectKind, array_type_oid, is_temporary, is_users, row_type_oid};
 pub use later_names::is_later_type;
 pub(crate) use objects::Digest;
 pub use parts::is_unfit;
@@ -57,6 +57,7 @@ pub struct Catalog {
     extensions: Vec<Extension>,
     collations: Vec<Collation>,
     settings: Vec<Setting>,
+    policies: BTreeMap<Oid, Arc<Policy>>,
     comments: BTreeMap<(Oid, i16), Arc<Comment>>,
     /// Of tables and views, in the order of their names.
     triggers: BTreeMap<Oid, Vec<Arc<Trigger>>>,
@@ -456,6 +457,18 @@ impl Catalog {
         self.triggers.get(&relation).map_or(&[], Vec::as_slice)
     }
 
+    /// Those of all tables.
+    pub fn policies(&self) -> impl Iterator<Item = &Arc<Policy>> {
+        self.policies.values()
+    }
+
+    /// In the order of their names.
+    pub fn policies_of(&self, table: Oid) -> Vec<&Arc<Policy>> {
+        let mut policies = Vec::from_iter(self.policies().filter(|it| it.table == table));
+        policies.sort_by_key(|it| &it.name);
+        policies
+    }
+
     /// The foreign keys that point to a table, oldest first.
     pub fn references_to(&self, parent: Oid) -> &[Arc<Constraint>] {
         self.references.get(&parent).map_or(&[], Vec::as_slice)
@@ -515,6 +528,7 @@ impl Catalog {
             ObjectKind::Collation => {
                 Definition::Collation(self.collations().find(|it| it.oid == oid)?.clone())
             }
+            ObjectKind::Policy => Definition::Policy(Policy::clone(self.policies.get(&oid)?)),
             ObjectKind::Comment
             | ObjectKind::EnumLabel
             | ObjectKind::Extension

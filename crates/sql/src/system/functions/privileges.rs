@@ -1,11 +1,19 @@
-//! `has_table_privilege` and its kin. Privileges belong to a role and not to an object, so these check that the object
-//! exists and then ask what the role may do.
+//! `has_table_privilege` and its kin.
+
+use std::sync::Arc;
 
 use siding_tables::Oid;
-use siding_values::{Call, Library, Result, Type, Value, bail, quote_identifier};
+use siding_tables::catalog::is_users;
+use siding_tables::rights::{
+    AclItem, DATABASE, Hold, Kind, OWNER, PUBLIC, Place, Privilege, Privileges,
+};
+use siding_values::{Call, Library, Result, Type, Value, bail};
 
 use super::{Reader, reader, relation_argument, stable};
+use crate::names::parse_name;
+use crate::roles::{Authority, is_member};
 use crate::system::object_oid;
+use crate::system::pg_roles::acl_text;
 
 /// Each kind of object, with the privileges that it has.
 const KINDS: [(&str, &str); 10] = [
@@ -56,14 +64,15 @@ pub fn declare(library: &mut Library) {
         .stable();
 }
 
-/// The name of the role that an argument gives, or of the current one.
-fn role_argument(reader: &Reader, argument: Option<&Value>) -> Result<Option<String>> {
-    Ok(match argument {
-        None => Some(reader.runner.current_user().to_owned()),
-        Some(Value::Int(oid)) => reader.role_name(*oid as Oid),
-        Some(name) if name.as_str() == Some("public") => None,
-        Some(name) => reader.role_name(reader.find_role(name.as_str().unwrap_or_default())?),
-    })
+/// The role that an argument gives, or the current one.
+fn role_argument(reader: &Reader, argument: Option<&Value>) -> Result<std::rc::Rc<Authority>> {
+    let role = match argument {
+        None => return Ok(reader.runner.authority()),
+        Some(Value::Int(oid)) => *oid as Oid,
+        Some(name) if name.as_str() == Some("public") => PUBLIC,
+        Some(name) => reader.find_role(name.as_str().unwrap_or_default())?,
+    };
+    Ok(Authority::of_role(Arc::clone(&reader.rights), role).into())
 }
 
 fn has_privilege(call: &Call) -> Result<Value> {
@@ -76,112 +85,162 @@ fn has_privilege(call: &Call) -> Result<Value> {
     let (role, arguments) = call
         .values
         .split_at(call.values.len() - if kind == "column" { 3 } else { 2 });
-    let role = role_argument(&reader, role.first())?;
-    let role = role.and_then(|name| reader.runner.roles().remove(&name));
-    if !exists(&reader, kind, arguments)? {
-        return Ok(Value::Null);
-    }
-    let known = KINDS
-        .iter()
-        .find(|(name, _)| *name == kind)
-        .map_or("", |(_, privileges)| privileges);
-    let mut has_any = false;
-    for privilege in call.text(call.values.len() - 1).split(',').map(str::trim) {
-        let lower = privilege.to_ascii_lowercase();
+    let authority = role_argument(&reader, role.first())?;
+    let found = find(&reader, kind, arguments)?;
+    let known = KINDS.iter().find(|it| it.0 == kind).map_or("", |it| it.1);
+    let (mut wanted, mut options) = (Privileges::NONE, Privileges::NONE);
+    for written in call.text(call.values.len() - 1).split(',').map(str::trim) {
+        let lower = written.to_ascii_lowercase();
         let name = lower.trim_end_matches(" with grant option");
-        if !known.split(' ').any(|known| known == name) {
-            bail!(
+        match Privilege::named(name).filter(|_| known.split(' ').any(|it| it == name)) {
+            Some(privilege) if name == lower => wanted = wanted | privilege.into(),
+            Some(privilege) => options = options | privilege.into(),
+            None => bail!(
                 INVALID_PARAMETER_VALUE,
-                "unrecognized privilege type: \"{privilege}\""
-            );
+                "unrecognized privilege type: \"{written}\""
+            ),
         }
-        let only_reads = matches!(name, "select" | "connect" | "execute")
-            || (name == "usage" && kind != "sequence");
-        has_any |= role
-            .as_ref()
-            .is_some_and(|role| only_reads || role.writes || role.superuser);
     }
-    Ok(has_any.into())
+    let Some((object, object_kind, places)) = found else {
+        return Ok(Value::Null);
+    };
+    if reader.catalog.definition(object).is_none() && object != DATABASE {
+        // It is built in, or a relation's row type.
+        let everyones = Privileges::of(&[Privilege::Select, Privilege::Usage, Privilege::Execute]);
+        let is_open = !(wanted & everyones).is_empty() && authority.may_read_catalog(object);
+        return Ok((authority.is_superuser || is_open).into());
+    }
+    let holds = |place: Place| {
+        let granted = authority.granted(object, place, object_kind);
+        !(granted.privileges & wanted | granted.options & options).is_empty()
+    };
+    Ok((holds(Place::Whole) || places.into_iter().any(holds)).into())
 }
 
-/// Whether the object exists. One that is named by text must.
-fn exists(reader: &Reader, kind: &str, arguments: &[Value]) -> Result<bool> {
-    let find = |ty: &Type| match arguments[0].as_str() {
+/// The object, if it exists, with the columns that count. One that is named by text must exist.
+fn find(reader: &Reader, kind: &str, arguments: &[Value]) -> Result<Option<(Oid, Kind, Vec<Place>)>> {
+    let oid_as = |ty: &Type| match arguments[0].as_str() {
         Some(name) => object_oid(reader.runner, ty, name),
         None => Ok(arguments[0].as_int().unwrap_or(0) as Oid),
     };
-    Ok(match (kind, arguments[0].as_str()) {
+    let (oid, kind, exists) = match (kind, arguments[0].as_str()) {
         ("database", Some(name)) if name != reader.database_name() => {
             bail!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist")
         }
-        ("database" | "language" | "tablespace", _) => true,
-        ("schema", Some(name)) => reader.find_schema(name).map(|_| true)?,
-        ("schema", None) => reader.schema_name(find(&Type::REGNAMESPACE)?).is_some(),
-        ("function", _) => reader.routine(find(&Type::REGPROCEDURE)?).is_some(),
-        ("type", _) => reader.runner.type_by_oid(find(&Type::REGTYPE)?).is_some(),
-        _ => {
-            let Some(relation) = reader.relation(relation_argument(reader, &arguments[0])?) else {
-                return Ok(false);
-            };
-            let columns = reader.attributes(&relation);
-            match (kind, arguments[1].as_str()) {
-                ("column", Some(name)) if columns.iter().all(|column| column.name != name) => {
-                    bail!(
-                        UNDEFINED_COLUMN,
-                        "column \"{name}\" of relation \"{}\" does not exist",
-                        relation.name
-                    )
-                }
-                ("column", None) => columns
-                    .iter()
-                    .any(|column| Some(column.number.into()) == arguments[1].as_int()),
-                _ => true,
+        ("database", _) => (DATABASE, Kind::Database, true),
+        ("language" | "tablespace", _) => (0, Kind::Type, true),
+        ("schema", Some(name)) => (reader.find_schema(name)?, Kind::Schema, true),
+        ("schema", None) => {
+            let oid = oid_as(&Type::REGNAMESPACE)?;
+            (oid, Kind::Schema, reader.schema_name(oid).is_some())
+        }
+        ("function", _) => {
+            let oid = oid_as(&Type::REGPROCEDURE)?;
+            (oid, Kind::Function, reader.routine(oid).is_some())
+        }
+        ("type", _) => {
+            let ty = reader.runner.type_by_oid(oid_as(&Type::REGTYPE)?);
+            let element = ty.as_ref().filter(|it| it.is_array()).and_then(Type::element);
+            let oid = element.as_ref().or(ty.as_ref()).map_or(0, Type::oid);
+            (if is_users(oid) { oid } else { 0 }, Kind::Type, ty.is_some())
+        }
+        _ => return find_relation(reader, kind, arguments),
+    };
+    Ok(exists.then_some((oid, kind, Vec::new())))
+}
+
+fn find_relation(
+    reader: &Reader,
+    kind: &str,
+    arguments: &[Value],
+) -> Result<Option<(Oid, Kind, Vec<Place>)>> {
+    if let Some(name) = arguments[0].as_str() {
+        reader.runner.check_may_name(&parse_name(name)?)?;
+    }
+    let Some(relation) = reader.relation(relation_argument(reader, &arguments[0])?) else {
+        return Ok(None);
+    };
+    let mut columns = reader.attributes(&relation);
+    match (kind, arguments[1].as_str()) {
+        ("sequence", _) if relation.kind != 'S' => {
+            bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", relation.name)
+        }
+        ("column", name) => {
+            columns.retain(|it| name == Some(&it.name) || Some(it.number.into()) == arguments[1].as_int());
+            match (name, &columns[..]) {
+                (Some(name), []) => bail!(
+                    UNDEFINED_COLUMN,
+                    "column \"{name}\" of relation \"{}\" does not exist",
+                    relation.name
+                ),
+                (None, []) => return Ok(None),
+                _ => {}
             }
         }
-    })
+        ("any_column", _) => {}
+        _ => columns.clear(),
+    }
+    let kind = if relation.kind == 'S' { Kind::Sequence } else { Kind::Table };
+    Ok(Some((relation.oid, kind, columns.iter().map(|it| it.place()).collect())))
 }
 
 fn has_role(call: &Call) -> Result<Value> {
     let reader = reader(call)?;
-    let (member, role) = call.values.split_at(call.values.len() - 2);
-    let (member, role) = (
-        role_argument(&reader, member.first())?,
-        role_argument(&reader, role.first())?,
-    );
-    let is_superuser = reader
-        .runner
-        .roles()
-        .values()
-        .any(|found| found.superuser && Some(&found.name) == member.as_ref());
-    Ok((is_superuser || (member.is_some() && member == role)).into())
+    let (member, arguments) = call.values.split_at(call.values.len() - 2);
+    let member = role_argument(&reader, member.first())?;
+    let role = match &arguments[0] {
+        Value::Int(oid) => *oid as Oid,
+        name => reader.find_role(name.as_str().unwrap_or_default())?,
+    };
+    let (rights, mut has_any) = (&reader.rights, member.is_superuser);
+    for written in arguments[1].as_str().unwrap_or_default().split(',').map(str::trim) {
+        let is_admin = |it: &Oid| rights.memberships(*it).any(|it| it == (role, Hold::ToPassOn));
+        let lower = written.to_ascii_lowercase();
+        has_any |= match lower.split_once(' ').unwrap_or((&lower, "")) {
+            ("usage", "") => member.acts_as(role),
+            ("member", "") => is_member(rights, member.role, role),
+            ("usage" | "member", "with admin option" | "with grant option") => {
+                rights.roles_of(member.role, false).iter().any(is_admin)
+            }
+            _ => bail!(
+                INVALID_PARAMETER_VALUE,
+                "unrecognized privilege type: \"{written}\""
+            ),
+        };
+    }
+    Ok(has_any.into())
 }
 
 /// The rights on a new object of some kind: everyone's, and its owner's.
 fn default_rights(call: &Call) -> Result<Value> {
-    let (public, own) = match call.text(0) {
-        "c" => ("", ""),
-        "r" => ("", "arwdDxt"),
-        "s" => ("", "rwU"),
-        "d" => ("Tc", "CTc"),
-        "f" => ("X", "X"),
-        "l" | "T" => ("U", "U"),
-        "L" => ("", "rw"),
-        "n" => ("", "UC"),
-        "p" => ("", "sA"),
-        "t" => ("", "C"),
-        "F" | "S" => ("", "U"),
+    use Privilege::*;
+    let only_owners = |privileges: &[Privilege]| {
+        vec![AclItem {
+            grantee: OWNER,
+            grantor: OWNER,
+            privileges: Privileges::of(privileges),
+            ..AclItem::default()
+        }]
+    };
+    let items = match call.text(0) {
+        "c" => Vec::new(),
+        "r" => Kind::Table.usual_acl(),
+        "s" => Kind::Sequence.usual_acl(),
+        "d" => Kind::Database.usual_acl(),
+        "f" => Kind::Function.usual_acl(),
+        "l" | "T" => Kind::Type.usual_acl(),
+        "n" => Kind::Schema.usual_acl(),
+        "L" => only_owners(&[Select, Update]),
+        "t" => only_owners(&[Create]),
+        "F" | "S" => only_owners(&[Usage]),
+        // No setting has privileges here, but `pg_dumpall` asks.
+        "p" => Vec::new(),
         other => bail!(
             INVALID_PARAMETER_VALUE,
             "unrecognized object type abbreviation: {other}"
         ),
     };
-    let owner = reader(call)?
-        .role_name(call.oid(1))
-        .map_or_else(|| call.oid(1).to_string(), |name| quote_identifier(&name));
-    let rights = [("", public), (&owner, own)]
-        .into_iter()
-        .filter(|(_, letters)| !letters.is_empty());
-    Ok(Value::array(rights.map(|(grantee, letters)| {
-        format!("{grantee}={letters}/{owner}")
-    })))
+    let owner = reader(call)?.role_name(call.oid(1));
+    let owner = owner.unwrap_or_else(|| call.oid(1).to_string());
+    Ok(Value::array(items.iter().map(|it| acl_text(it, |_| owner.clone()))))
 }

@@ -102,7 +102,27 @@ fn lost_position(position: FeedPosition) -> Error {
         .with_hint("Copy the tables again, and call siding.feed_position() in the same REPEATABLE READ transaction.")
 }
 
+/// How much of a table a reader of the feed may see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FeedSight {
+    Everything,
+    /// It is told only to copy the table again, since even the ids of the changed rows may be hidden from it.
+    SomeRows,
+    Nothing,
+}
+
 impl Feed {
+    pub fn limit_to(&mut self, sight: impl Fn(Oid) -> FeedSight) {
+        self.tables.retain(|table, rows| match sight(*table) {
+            FeedSight::Everything => true,
+            FeedSight::SomeRows => {
+                *rows = None;
+                true
+            }
+            FeedSight::Nothing => false,
+        });
+    }
+
     /// The tables whose values it has.
     pub fn tables_with_rows(&self) -> impl Iterator<Item = Oid> {
         let tables = self.tables.iter().filter(|(_, rows)| rows.is_some());

@@ -202,6 +202,7 @@ impl Transaction {
         let has_written = self.connection.0.state.lock().tick != state.start
             || !state.sequences.is_empty()
             || !state.local.is_empty()
+            || !state.rights.is_empty()
             || !state.rescoping.answered.is_empty()
             || state.schema_right.is_for_check()
             || state.attempt.is_some();
@@ -321,6 +322,7 @@ impl Transaction {
             .local
             .iter()
             .for_each(|(key, value)| draft.put_local(key, value));
+        (state.rights.write(&latest.stored, &mut draft)).map_err(from_store)?;
         for parent in &state.referred_to {
             draft.refer_to(*parent);
         }

@@ -287,6 +287,7 @@ impl Transaction {
             }) if is_new => [*table, key.parent]
                 .into_iter()
                 .try_for_each(|table| lock(table, TableLock::ShareRowExclusive)),
+            Definition::Policy(policy) => lock(policy.table, TableLock::AccessExclusive),
             _ if heading.is_part() => lock(heading.parent, TableLock::AccessExclusive),
             Definition::Comment(_) | Definition::Schema(_) | Definition::Setting(_) => {
                 lock(heading.oid, TableLock::AccessExclusive)
@@ -507,6 +508,15 @@ impl Catalog {
                     error!(
                         DUPLICATE_FUNCTION,
                         "function \"{name}\" already exists with same argument types"
+                    )
+                })
+            }
+            Definition::Policy(_) => {
+                let is_taken = self.policies_of(parent).iter().any(|it| it.name == name);
+                is_taken.then(|| {
+                    error!(
+                        DUPLICATE_OBJECT,
+                        "policy \"{name}\" for table \"{owner}\" already exists"
                     )
                 })
             }

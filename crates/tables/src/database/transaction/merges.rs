@@ -63,7 +63,7 @@ pub(super) struct Sight {
     /// Above READ COMMITTED, the newest stored schema that has no definition merged after the snapshot.
     pub schema: Option<Arc<Catalog>>,
     /// Whether `schema` is no longer the newest, because of a merge or of a migration that the snapshot does not fit.
-    keeps_schema: bool,
+    pub keeps_schema: bool,
     /// If it has had to take its snapshot's schema, for a table that its own node has rewritten: the one that it left.
     newer_schema: Option<Arc<Catalog>>,
     /// Whether it has locked anything for more than reading.

@@ -8,10 +8,12 @@
 //! or is given to. On disk they are column ids.
 
 mod constraint;
+mod policy;
 mod routine;
 mod table;
 
 pub use constraint::*;
+pub use policy::*;
 pub use routine::*;
 use serde::{Deserialize, Serialize};
 pub use siding_syntax::ast::{ExclusionOperator, ParameterMode, ReferentialAction, Timing};
@@ -40,6 +42,7 @@ pub enum Definition {
     Extension(Extension),
     Collation(Collation),
     Setting(Setting),
+    Policy(Policy),
 }
 
 impl Definition {

@@ -33,6 +33,7 @@ pub enum ObjectKind {
     Extension,
     Setting,
     Collation,
+    Policy,
 }
 
 /// PostgreSQL's own objects are below this.
@@ -102,7 +103,7 @@ pub fn is_users(oid: Oid) -> bool {
     oid >= FIRST_OID
 }
 
-pub(crate) fn is_temporary(oid: Oid) -> bool {
+pub fn is_temporary(oid: Oid) -> bool {
     oid >= FIRST_TEMPORARY_OID
 }
 
@@ -189,6 +190,7 @@ impl Definition {
                 object.schema,
                 &object.name,
             ),
+            Self::Policy(object) => (ObjectKind::Policy, object.oid, object.table, &object.name),
             Self::Comment(object) => (ObjectKind::Comment, object.oid, object.object, ""),
         };
         Heading {

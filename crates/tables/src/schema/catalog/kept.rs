@@ -86,6 +86,7 @@ fn held_by_oid(definition: &Definition) -> Vec<Oid> {
             oids.extend(routine.depends_on());
         }
         Definition::View(view) => oids.extend(&view.query.depends_on),
+        Definition::Policy(policy) => oids.extend(policy.depends_on()),
         Definition::Table(table) => {
             let views = table.materialized.iter();
             oids.extend(views.flat_map(|it| &it.query.depends_on));

@@ -175,6 +175,18 @@ impl Catalog {
                         ..stored.clone()
                     });
                 }
+                // One that uses something which has gone stays too, and fails where it applies.
+                Definition::Policy(stored) if objects.live(stored.table).is_some() => {
+                    let name = free_name(&stored.name, stored.oid, |name| {
+                        self.policies()
+                            .any(|it| it.table == stored.table && it.name == name)
+                    });
+                    let policy = Policy {
+                        name,
+                        ..stored.clone()
+                    };
+                    self.policies.insert(policy.oid, policy.into());
+                }
                 Definition::Setting(setting) => self.settings.push(setting.clone()),
                 _ => {}
             }

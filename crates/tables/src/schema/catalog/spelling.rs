@@ -336,7 +336,7 @@ impl Catalog {
             })
         };
         let changes = Vec::from_iter(spelling.into_iter().flatten().filter_map(change));
-        let is_query = self.query(oid).is_some();
+        let is_query = self.query(oid).is_some() || self.policies.contains_key(&oid);
         if changes
             .iter()
             .any(|it| it.matters() || (is_query && it.has_shifted()))
@@ -358,6 +358,7 @@ impl Catalog {
             .copied()
             .chain(self.types.keys().copied())
             .chain(self.functions.keys().copied())
+            .chain(self.policies.keys().copied())
             .chain(parts);
         let is_stale = |oid: &Oid| {
             stored::TEXT_CELLS
@@ -443,6 +444,7 @@ impl Catalog {
                 replace(namesakes, |it| it.oid == oid, Arc::clone(&new));
                 self.functions.insert(oid, new);
             }
+            (Definition::Policy(new), _) => drop(self.policies.insert(oid, new.into())),
             (Definition::Domain(new), _) => {
                 drop(self.types.insert(oid, UserType::Domain(new.into())))
             }

@@ -250,6 +250,7 @@ formats! {
     13 Extension(Extension) { 32: name; 33: schema; }
     14 Setting(Setting) { 32: name; 33: value; }
     15 Collation(Collation) { 32: name; 33: schema; 34: rules; }
+    16 Policy(Policy) { 32: name; 33: table; 34: command, is_permissive, roles; 35: using; 36: check; }
 }
 
 /// For a part of a table, even one that cannot be decoded: the table, and whether the part is a column.
@@ -322,6 +323,11 @@ pub(super) fn texts(definition: &mut Definition) -> Vec<(ColumnId, Texts<'_>)> {
             Texts::Expressions(Vec::from_iter(&mut trigger.condition)),
         )],
         Definition::View(view) => vec![(34, Texts::Query(&mut view.query))],
+        Definition::Policy(Policy { using, check, .. }) => {
+            let conditions = [(35, using), (36, check)].into_iter();
+            let queries = conditions.filter_map(|(cell, it)| Some((cell, &mut it.as_mut()?.query)));
+            queries.map(|(cell, it)| (cell, Texts::Query(it))).collect()
+        }
         Definition::Function(function) => {
             let parameters = function.routine.parameters.iter_mut();
             let defaults = parameters.filter_map(|parameter| parameter.default.as_mut());

@@ -1,0 +1,46 @@
+//! Reading and changing the fleet's [rights](crate::rights). What they allow is for the layer above to say.
+
+use std::sync::Arc;
+
+use siding_values::Result;
+
+use super::Transaction;
+use crate::database::Database;
+use crate::derive::rights_of;
+use crate::errors::from_store;
+use crate::schema::rights::{Rights, RightsChange};
+
+impl Database {
+    /// The fleet's rights, as a snapshot of the store has them.
+    pub fn rights_of(snapshot: &siding_store::Snapshot) -> &Arc<Rights> {
+        rights_of(snapshot)
+    }
+
+    /// Commits a change that is promised to no client.
+    pub fn complete_rights(&self, change: &RightsChange) -> Result<()> {
+        let now = self.store().snapshot();
+        let mut draft = self.store().draft(&now);
+        draft.skip_gate();
+        change.write(&now, &mut draft).map_err(from_store)?;
+        self.store().commit(draft).map(drop).map_err(from_store)
+    }
+}
+
+impl Transaction {
+    /// Has the commit make this change. A savepoint does not undo it.
+    pub fn change_rights(&self, change: RightsChange) {
+        self.state.lock().rights = change;
+    }
+
+    /// Fails unless this node may change the schema, and so the fleet's rights.
+    pub fn require_full_depot(&self) -> Result<()> {
+        self.database().require_schema_rights()
+    }
+
+    /// If the transaction goes on with an older schema than the newest, the fleet's rights that went with that.
+    pub fn rights_of_older_schema(&self) -> Option<Arc<Rights>> {
+        let state = self.state.lock();
+        let pinned = state.pinned.as_ref().filter(|_| state.sight.keeps_schema)?;
+        Some(Arc::clone(rights_of(pinned)))
+    }
+}
