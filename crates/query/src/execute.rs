@@ -27,6 +27,7 @@ mod sort;
 mod sorted_runs;
 mod spool;
 mod subquery;
+mod triggered_sums;
 mod window;
 mod write;
 
@@ -44,6 +45,7 @@ use buffer::{Buffer, KeyTable, Memory};
 pub use effects::Loader;
 pub use measure::Measurements;
 use spool::Spool;
+pub use triggered_sums::reads_operand;
 
 use crate::Host;
 use crate::host::forward_to_host;

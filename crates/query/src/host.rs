@@ -155,6 +155,16 @@ pub struct Firing<'a> {
     /// All that the statement wrote, for an AFTER trigger that has a `REFERENCING` clause.
     pub old_table: &'a [Vec<Value>],
     pub new_table: &'a [Vec<Value>],
+    /// For a BEFORE trigger of an updated row.
+    pub sums: &'a [SumInRow],
+}
+
+/// A `sum_or_set` column of a row that BEFORE triggers may change.
+pub struct SumInRow {
+    pub position: usize,
+    pub column: Oid,
+    /// Whether its new value is computed from the row's own total, if that is known. Each trigger brings it up to date.
+    pub adds: std::cell::Cell<Option<bool>>,
 }
 
 /// The three things that can happen to a row.

@@ -23,11 +23,13 @@ mod statement;
 
 pub use bind::{Calls, Operators, column_name, columns_known_to, record_offset, row_type};
 pub use copying::flows::{Flows, Ingredients};
-pub use copying::totals::{Recipe, TotalFlows};
+pub use copying::totals::{Operand, Recipe, TotalFlows};
 pub use execute::Loader;
 pub use explain::ExplainOptions;
 use host::fires;
-pub use host::{Event, Firing, Host, Relation, VirtualCursor, VirtualRead, VirtualRelation};
+pub use host::{
+    Event, Firing, Host, Relation, SumInRow, VirtualCursor, VirtualRead, VirtualRelation,
+};
 pub use memory::{Memory, MemoryPool, Reservation};
 pub use row_log::RowLog;
 pub use signature::{Command, OnAmbiguity, OutputColumn, Parameters, Variable};

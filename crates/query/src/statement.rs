@@ -12,11 +12,11 @@ use siding_values::{Expr, Field, Result, Type, Value, require_computed};
 
 use crate::bind::{Binder, Bound};
 use crate::copying::{self, flows::Flows, totals::TotalFlows};
-use crate::execute::{Execution, Measurements, WithParameters};
+use crate::execute::{Execution, Measurements, WithParameters, reads_operand};
 use crate::explain::{ExplainOptions, Explainer};
 use crate::plan::{Slots, Step, add_reads};
 use crate::planner::{Facts, Planned, simplify};
-use crate::{Command, Host, OutputColumn, Parameters};
+use crate::{Command, Host, Operand, OutputColumn, Parameters};
 
 /// How many plans a statement keeps, for different parameters.
 const PLANS_MAX: usize = 12;
@@ -463,6 +463,23 @@ impl Prepared {
             siding_values::bail!(CARDINALITY_VIOLATION, "query returned more than one row");
         }
         Ok(value.unwrap_or_default())
+    }
+
+    /// Whether such an expression, in the branches that it takes with these `parameters`, reads an operand that `is_total`.
+    /// `None` if there is no telling.
+    pub fn reads_operand(
+        &self,
+        host: &dyn Host,
+        parameters: &[Value],
+        is_total: &dyn Fn(Operand) -> bool,
+    ) -> Option<bool> {
+        let plan = &self.bound.plan;
+        let context = WithParameters {
+            host,
+            parameters,
+            hoisted: &plan.hoisted,
+        };
+        reads_operand(plan.outputs.first()?, is_total, plan, &context)
     }
 
     /// The lines of EXPLAIN (in JSON, one), once the statement is locked.

@@ -487,8 +487,10 @@ impl Runner {
             .columns()
             .and_then(<[_]>::first)
             .map_or(Type::TEXT, |column| column.ty.clone());
-        self.session.totals.note_plan(&plan);
+        let totals = &self.session.totals;
+        totals.note_plan(&plan);
         self.trace_plan(&plan)?;
+        totals.note_branches(&plan, |it| plan.reads_operand(self, inputs.values, it));
         Ok((plan.evaluate(self, inputs.values, || self.snapshot())?, ty))
     }
 }

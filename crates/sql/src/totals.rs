@@ -6,13 +6,17 @@
 //! Each plan says what its values are [made of](siding_query::TotalFlows). A value that is stored, or that a client has sent, is
 //! only a value.
 
+mod own_total;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 use std::rc::Rc;
 
-use siding_query::{Prepared, Recipe};
+use siding_query::{Operand, Prepared, Recipe, SumInRow};
 use siding_tables::Oid;
+
+use self::own_total::{OwnTotal, RETURNED, Source};
 
 /// The columns whose totals a value may be made of.
 type Columns = BTreeSet<Oid>;
@@ -27,6 +31,8 @@ struct Call {
     /// What the variables held earlier. An open cursor may have been given that.
     overwritten: Variables,
     returned: Columns,
+    /// For a BEFORE trigger of an updated row, one for each of its `sum_or_set` columns.
+    own_totals: Vec<OwnTotal>,
     statement: Statement,
 }
 
@@ -40,6 +46,8 @@ struct Statement {
     latest_plan: Option<Rc<Prepared>>,
     /// The variables as that plan was given them.
     parameters: Variables,
+    /// The same for the call's own totals, each with whether the plan has read it in the branches that it took, if that is known.
+    own_totals: Vec<(OwnTotal, Option<bool>)>,
     /// What each function that it has called has returned.
     results: BTreeMap<Oid, Columns>,
     /// Set for an EXECUTE: its text, and what it has after USING.
@@ -78,6 +86,65 @@ impl Call {
         columns
     }
 
+    /// What a value of the latest plan is made of, as far as one column goes. `total` is as that plan was given it.
+    fn source_in(&self, recipe: &Recipe, (total, is_read): &(OwnTotal, Option<bool>)) -> Source {
+        let statement = &self.statement;
+        let mut results = recipe
+            .functions
+            .iter()
+            .filter_map(|it| statement.results.get(it));
+        let mut is_in_doubt =
+            recipe.totals.contains(&total.column) || results.any(|it| it.contains(&total.column));
+        if statement.dynamic.is_some() {
+            is_in_doubt |= self.columns_in(recipe).contains(&total.column);
+        }
+        for operand in recipe
+            .parameters
+            .iter()
+            .filter(|_| statement.dynamic.is_none())
+        {
+            match total.source_of(*operand) {
+                Source::NoTotal => {}
+                Source::Unknown => is_in_doubt = true,
+                Source::OwnTotal if !recipe.in_choices.contains(operand) => {
+                    return Source::OwnTotal;
+                }
+                Source::OwnTotal => match is_read {
+                    Some(true) => return Source::OwnTotal,
+                    Some(false) => {}
+                    None => is_in_doubt = true,
+                },
+            }
+        }
+        if is_in_doubt {
+            Source::Unknown
+        } else {
+            Source::NoTotal
+        }
+    }
+
+    /// Follows the own totals into `target`, which gets one column of the latest plan's result, or else its only one.
+    fn assign_own_totals(&mut self, target: Operand, output: Option<usize>) {
+        let mut totals = take(&mut self.own_totals);
+        let plan = self
+            .statement
+            .latest_plan
+            .as_ref()
+            .filter(|_| !totals.is_empty());
+        let recipe = plan.and_then(|it| it.total_flows().outputs.get(output.unwrap_or(0)));
+        for (place, total) in totals.iter_mut().enumerate() {
+            let Some((recipe, given)) = recipe.zip(self.statement.own_totals.get(place)) else {
+                total.assign(target, Source::NoTotal);
+                continue;
+            };
+            match (recipe.copied, target, &self.statement.dynamic) {
+                (Some(from), (to, None), None) => total.copy(to, (&given.0, from)),
+                _ => total.assign(target, self.source_in(recipe, given)),
+            }
+        }
+        self.own_totals = totals;
+    }
+
     /// Those in one column of the latest plan's result, or else in all.
     fn latest(&self, output: Option<usize>) -> Columns {
         let mut columns = Columns::new();
@@ -103,6 +170,29 @@ impl Totals {
         let call = &mut *self.0.borrow_mut();
         call.statement.latest_plan = Some(Rc::clone(plan));
         call.statement.parameters.clone_from(&call.variables);
+        let totals = call.own_totals.iter().map(|it| (it.clone(), None));
+        call.statement.own_totals = totals.collect();
+    }
+
+    /// To be called next if `plan` is an expression. `reads` tells whether the branches that it takes read one of some operands.
+    pub fn note_branches(
+        &self,
+        plan: &Prepared,
+        reads: impl Fn(&dyn Fn(Operand) -> bool) -> Option<bool>,
+    ) {
+        // `reads` may call functions, which come back here.
+        let mut totals = take(&mut self.0.borrow_mut().statement.own_totals);
+        for (total, is_read) in &mut totals {
+            let is_total = |operand| total.source_of(operand) == Source::OwnTotal;
+            let outputs = plan.total_flows().outputs.iter();
+            if outputs
+                .flat_map(|it| &it.in_choices)
+                .any(|it| is_total(*it))
+            {
+                *is_read = reads(&is_total);
+            }
+        }
+        self.0.borrow_mut().statement.own_totals = totals;
     }
 
     /// To be called when a cursor's `plan` goes on.
@@ -146,8 +236,25 @@ impl Totals {
         variables
     }
 
+    /// Runs the `function` of a trigger on `relation`. Also tells, for each of `sums`, whether the row that it returns adds to that.
+    pub fn in_trigger<T>(
+        &self,
+        (function, relation): (Oid, Oid),
+        sums: &[SumInRow],
+        run: impl FnOnce() -> T,
+    ) -> (T, Vec<Option<bool>>) {
+        let variables = self.trigger_rows(relation);
+        let totals = Vec::from_iter(sums.iter().map(|it| OwnTotal::new(it, &variables)));
+        self.in_call(function, variables, || {
+            self.0.borrow_mut().own_totals = totals;
+            let outcome = run();
+            let totals = take(&mut self.0.borrow_mut().own_totals);
+            (outcome, totals.iter().map(OwnTotal::adds).collect())
+        })
+    }
+
     /// NEW and OLD of a trigger on `relation` that the running plan fires, in the first two slots.
-    pub fn trigger_rows(&self, relation: Oid) -> Variables {
+    fn trigger_rows(&self, relation: Oid) -> Variables {
         let (call, mut variables) = (self.0.borrow(), Variables::default());
         if let Some(plan) = &call.statement.latest_plan {
             let written = plan.total_flows().trigger_rows.iter();
@@ -188,13 +295,19 @@ impl Totals {
         let replaced = call.variables.0.extract_if(.., is_replaced);
         call.overwritten.0.extend(replaced);
         call.variables.add(slot, field, columns);
+        call.assign_own_totals((slot, field), output);
     }
 
     /// Runs an assignment to a part of a variable, whose other parts keep what they had.
     pub fn keeping_variables<T>(&self, assign: impl FnOnce() -> T) -> T {
         let earlier = self.0.borrow().variables.clone();
+        let earlier_totals = self.0.borrow().own_totals.clone();
         let outcome = assign();
-        self.0.borrow_mut().variables.0.extend(earlier.0);
+        let call = &mut *self.0.borrow_mut();
+        call.variables.0.extend(earlier.0);
+        for (total, earlier) in call.own_totals.iter_mut().zip(&earlier_totals) {
+            total.keep_other_parts(earlier);
+        }
         outcome
     }
 
@@ -202,6 +315,7 @@ impl Totals {
     pub fn note_return(&self, slots: &[usize]) {
         let call = &mut *self.0.borrow_mut();
         call.returned.extend(call.latest(None));
+        call.assign_own_totals((RETURNED, None), None);
         for slot in slots {
             call.returned.extend(call.variables.get(*slot, None));
         }

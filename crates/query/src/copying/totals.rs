@@ -10,16 +10,35 @@ use siding_tables::catalog::{Column, MergePolicy};
 use siding_values::{Expr, ExprKind};
 
 use super::Origins;
+use super::hidden_choices::parts_of_choice;
 use crate::bind::Bound;
 use crate::plan::{Action, Slot, Step, Write, WriteTarget};
+
+/// A parameter, with the field that is taken of it, if only one is.
+pub type Operand = (usize, Option<usize>);
+
+/// `None` if `value` is anything more than that.
+pub(crate) fn operand_of(value: &Expr) -> Option<Operand> {
+    match &value.kind {
+        ExprKind::Parameter(index) => Some((*index, None)),
+        ExprKind::Field { record, index } => match record.kind {
+            ExprKind::Parameter(parameter) => Some((parameter, Some(*index))),
+            _ => None,
+        },
+        _ => None,
+    }
+}
 
 /// What one value is made of. What only chooses rows is not among that.
 #[derive(Debug, Default)]
 pub struct Recipe {
     /// The `sum_or_set` columns.
     pub totals: BTreeSet<Oid>,
-    /// Each parameter, with the field that is taken of it, if only one is.
-    pub parameters: BTreeSet<(usize, Option<usize>)>,
+    pub parameters: BTreeSet<Operand>,
+    /// Those that are inside a `CASE` or a `coalesce`, and so may not be read at all.
+    pub in_choices: BTreeSet<Operand>,
+    /// For an output that is just one whole parameter.
+    pub copied: Option<usize>,
     /// The users' functions.
     pub functions: BTreeSet<Oid>,
 }
@@ -72,6 +91,11 @@ impl TotalFlows {
             tracer.origins.look_through(write);
         }
         flows.outputs = Vec::from_iter(plan.outputs.iter().map(|it| tracer.recipe([it])));
+        for (recipe, output) in flows.outputs.iter_mut().zip(&plan.outputs) {
+            if let ExprKind::Parameter(index) = output.kind {
+                recipe.copied = Some(index);
+            }
+        }
         while let Some(part) = expressions.pop() {
             if let Some(function) = tracer.users_function(part) {
                 let arguments = part.children().into_iter().map(|it| tracer.recipe([it]));
@@ -158,6 +182,9 @@ impl<'a> Tracer<'a> {
                 ExprKind::Field { index, .. } => Some(index),
                 _ => None,
             };
+            if parts_of_choice(part).is_some() {
+                part.walk(&mut |it| recipe.in_choices.extend(operand_of(it)));
+            }
             recipe.functions.extend(self.users_function(part));
         });
         for (column, table) in columns {

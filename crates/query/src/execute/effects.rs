@@ -21,9 +21,10 @@ use siding_tables::{
 use siding_values::{Coercion, Error, Expr, Result, SqlState, Type, Value};
 
 use super::buffer::{Memory, Reservation, saved, size_of_row};
+use super::triggered_sums;
 use crate::bind::{Binder, row_type};
 use crate::plan::WriteTarget;
-use crate::{Event, Firing, Host, Parameters, fires};
+use crate::{Event, Firing, Host, Parameters, SumInRow, fires};
 
 /// What the names of PostgreSQL's triggers for foreign keys start with.
 const FOREIGN_KEY_TRIGGERS: &str = "RI_ConstraintTrigger";
@@ -124,6 +125,7 @@ impl Writer {
                 new: None,
                 old_table: &[],
                 new_table: &[],
+                sums: &[],
             })
         })
     }
@@ -132,15 +134,9 @@ impl Writer {
         self.firings(Timing::Before, true).next().is_some()
     }
 
-    /// Fires the BEFORE triggers for a row, which may change `new`. False if one says to skip the row.
-    pub fn before(
-        &self,
-        host: &dyn Host,
-        old: Option<&LockedRow>,
-        new: &mut Vec<Value>,
-    ) -> Result<bool> {
-        let old = old.map(|row| &row.values[..]);
-        self.intercept(host, Timing::Before, old, new)
+    /// Fires the BEFORE triggers for an inserted row, which may change it. False if one says to skip the row.
+    pub fn before(&self, host: &dyn Host, new: &mut Vec<Value>) -> Result<bool> {
+        self.intercept(host, Timing::Before, None, new, &[])
     }
 
     /// As [`Self::before`], for the triggers that stand in for a write to a view.
@@ -150,7 +146,7 @@ impl Writer {
         old: Option<&[Value]>,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
-        self.intercept(host, Timing::InsteadOf, old, new)
+        self.intercept(host, Timing::InsteadOf, old, new, &[])
     }
 
     fn intercept(
@@ -159,6 +155,7 @@ impl Writer {
         timing: Timing,
         old: Option<&[Value]>,
         new: &mut Vec<Value>,
+        sums: &[SumInRow],
     ) -> Result<bool> {
         for firing in self.firings(timing, true) {
             let has_new = self.event != Event::Delete;
@@ -173,6 +170,7 @@ impl Writer {
             match host.fire_trigger(Firing {
                 old,
                 new: has_new.then_some(new),
+                sums,
                 ..firing
             })? {
                 Some(row) if has_new => *new = row,
@@ -345,15 +343,23 @@ impl Effects {
         host.transaction()
             .require_writable(&self.catalog, writer.table()?)?;
         let totals = Vec::from_iter(set.added.iter().map(|it| (*it, new[*it].clone())));
-        if !self.before_change(host, writer, old, new)? {
+        let sums = match writer.has_before_triggers() {
+            true => triggered_sums::before(writer.table()?, set),
+            false => Vec::new(),
+        };
+        if !self.before_change(host, writer, old, new, &sums)? {
             return Ok(false);
         }
-        // Nothing tells what a trigger has made its total from.
+        // A trigger's new total may be made from the old one in any way.
         let kept = totals
             .iter()
             .filter(|(it, total)| new[*it].is_identical(total));
         let added = &Vec::from_iter(kept.map(|(position, _)| *position));
-        let set = SetColumns { added, ..set };
+        let revised = triggered_sums::after(writer.table()?, &sums, [&old.values, new], set)?;
+        let mut set = SetColumns { added, ..set };
+        if let Some([repeated, replaced]) = &revised {
+            (set.repeated, set.replaced) = (repeated, replaced);
+        }
         let start = host.transaction().start_writing();
         host.transaction()
             .update_columns(writer.table()?, old, new, set, host)?;
@@ -366,7 +372,7 @@ impl Effects {
     pub fn delete(&mut self, host: &dyn Host, writer: &Writer, old: &LockedRow) -> Result<bool> {
         host.transaction()
             .require_writable(&self.catalog, writer.table()?)?;
-        if !self.before_change(host, writer, old, &mut Vec::new())? {
+        if !self.before_change(host, writer, old, &mut Vec::new(), &[])? {
             return Ok(false);
         }
         let start = host.transaction().start_writing();
@@ -382,10 +388,11 @@ impl Effects {
         writer: &Writer,
         old: &LockedRow,
         new: &mut Vec<Value>,
+        sums: &[SumInRow],
     ) -> Result<bool> {
         if writer.has_before_triggers() {
             let (transaction, before) = (host.transaction(), host.transaction().snapshot());
-            if !writer.before(host, Some(old), new)? {
+            if !writer.intercept(host, Timing::Before, Some(&old.values), new, sums)? {
                 return Ok(false);
             }
             if let Locked::WrittenHere = transaction.lock_row(
@@ -819,7 +826,7 @@ impl Loader {
         for (position, default) in &self.defaults {
             self.row[*position] = default.eval(&[], host)?;
         }
-        if self.writer.before(host, None, &mut self.row)? {
+        if self.writer.before(host, &mut self.row)? {
             self.effects
                 .insert(host, &self.writer, &[], &mut self.row)?;
             self.count += 1;

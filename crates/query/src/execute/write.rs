@@ -362,7 +362,7 @@ impl<'p> WriteRows<'p> {
             return Ok(writer.instead(run.session(), None, &mut self.row)?
                 && self.show_row(None, run, frame).map(|()| true)?);
         };
-        if !writer.before(run.session(), None, &mut self.row)? {
+        if !writer.before(run.session(), &mut self.row)? {
             return Ok(false);
         }
         loop {

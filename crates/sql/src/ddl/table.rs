@@ -433,6 +433,7 @@ impl Runner {
                     new: None,
                     old_table: &[],
                     new_table: &[],
+                    sums: &[],
                 };
                 self.fire_as(firing, "TRUNCATE")?;
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use siding_query::{Event, Firing, Relation, Variable, VirtualRelation};
+use siding_query::{Event, Firing, Relation, SumInRow, Variable, VirtualRelation};
 use siding_syntax::ast;
 use siding_syntax::visit::Visitor;
 use siding_tables::Oid;
@@ -174,6 +174,20 @@ fn new_and_old(firing: Firing) -> [Value; 2] {
     })
 }
 
+/// Takes in whether the row that a trigger has `returned` adds to each of `sums`. If that is not known, a value that it was
+/// `given` stays what it was.
+fn note_verdicts(sums: &[SumInRow], verdicts: Vec<Option<bool>>, [given, returned]: [&Value; 2]) {
+    let Some((given, returned)) = given.as_record().zip(returned.as_record()) else {
+        return;
+    };
+    for (sum, adds) in sums.iter().zip(verdicts) {
+        let is_same = returned.values[sum.position].is_identical(&given.values[sum.position]);
+        if adds.is_some() || !is_same {
+            sum.adds.set(adds);
+        }
+    }
+}
+
 fn row_variables() -> Vec<Variable> {
     VARIABLES[..2]
         .iter()
@@ -232,7 +246,7 @@ impl Runner {
             row_type,
             rows,
             operation,
-            transition_tables(firing),
+            (transition_tables(firing), firing.sums),
         )?;
         Ok(result.as_record().map(|record| record.values.clone()))
     }
@@ -271,7 +285,13 @@ impl Runner {
                 self.defer(Effect::Fired(Rc::clone(&postponed)));
                 if self.catalog().definition(trigger.oid).is_some() {
                     self.forget_snapshot();
-                    self.run_trigger(trigger, row_type, rows.clone(), operation, Vec::new())?;
+                    self.run_trigger(
+                        trigger,
+                        row_type,
+                        rows.clone(),
+                        operation,
+                        (Vec::new(), &[]),
+                    )?;
                 }
             }
         }
@@ -283,7 +303,7 @@ impl Runner {
         row_type: &Type,
         rows: [Value; 2],
         operation: &str,
-        tables: Vec<TransitionTable>,
+        (tables, sums): (Vec<TransitionTable>, &[SumInRow]),
     ) -> Result<Value> {
         if search_trigger::name_of(trigger.function).is_some() {
             let [new, _] = rows;
@@ -345,7 +365,12 @@ impl Runner {
             result
         };
         let totals = &self.session.totals;
-        let run = || totals.in_call(function.oid, totals.trigger_rows(trigger.table), run);
+        let given = traced_rows[0].clone();
+        let run = || {
+            let (result, verdicts) = totals.in_trigger((function.oid, trigger.table), sums, run);
+            note_verdicts(sums, verdicts, [&given, result.as_ref().unwrap_or(&given)]);
+            result
+        };
         self.trace_trigger(trigger.table, traced_rows, || {
             self.foreign_if(true, || self.nested(Some(&function), run))
         })
