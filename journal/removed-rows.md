@@ -27,10 +27,9 @@ A drop also ends the lost updates of what it drops. Those are other nodes' value
 ## Restores and forks
 
 The kept rows are written aside: a restored depot must not wait for a part that no tablet has. But then it gets the drop back from a tablet, and erases what its backup had. So the record went from the depots' scope to the global one, and
-a full depot that merges a drop without its rows keeps its own, from the snapshot before the merge. Ids are hashes of the values, so two depots that do so write each row once, and two that drop on both sides of a fork keep both versions.
+a full depot that merges a drop without its rows keeps its own, [before the merge](saving-before-a-merge.md). Ids are hashes of the values, so two depots that do so write each row once, and two that drop on both sides of a fork keep both versions.
 
-A value that was written after the backup, and dropped before the restore, is on no disk. The entry counts it. A depot that crashes between that merge and its own commit takes the rows from its history ([SLEEPER-2](bugs/sleeper-2-a-kill-after-the-merge-of-a-drop-lost-its-rows.md)).
-To have tablets erase only once the drop is safe would close that, but erasure is how a late write is told from a seen one.
+In 0.6.0, a value that was written after the backup and dropped before the restore was on no disk. It is now [in escrow](escrow.md).
 
 ## Tests
 
@@ -38,7 +37,7 @@ To have tablets erase only once the drop is safe would close that, but erasure i
 Its first form passed 10 seeds of 13. In the other three, the restored depot asked for a release: one of the last migrations had copied a scoped table to the depots' scope, which no tablet can give back. Those no longer come after the backup, and it then passed 11 of 11.
 
 The first build held the newest snapshot in a listener, to have the one before each merge. Not every snapshot is announced, so it kept files that should have been freed, and `only_committed_values_stay_on_disk_and_only_while_something_needs_them` failed.
-A merge that brings definitions now hands over that snapshot itself.
+0.6.0 had the merge hand that snapshot over.
 
 ## Cost
 

@@ -24,5 +24,5 @@ The first run listed a `json` value and still lost its key, because `row_data` i
 | Erase later, once every depot has the change | The original is sent meanwhile, and it needs a new agreement among depots. |
 | **Erase at once, and let the winner of a fork put the originals back** | Chosen. It has them until the two meet (`merged_migrations/overruled_casts.rs`). |
 
-The migration writes no more rows than before, since it marked the same cells as seen. The winner can crash between its merge and that repair, or never have had a value, so the loser puts originals back too,
-from its history ([SLEEPER-3](bugs/sleeper-3-a-cast-that-lost-a-fork-stayed-rounded.md)). A `USING` that may have masked a value is not undone ([CORE-41](bugs/core-41-a-moved-row-reads-null-after-a-fork.md)).
+The migration writes no more rows than before, since it marked the same cells as seen. The winner can crash between its merge and that repair, or never have had a value ([SLEEPER-3](bugs/sleeper-3-a-cast-that-lost-a-fork-stayed-rounded.md)).
+So full depots now [keep the originals](saving-before-a-merge.md) until all have the cast. A `USING` that may have masked a value is not undone ([CORE-41](bugs/core-41-a-moved-row-reads-null-after-a-fork.md)).

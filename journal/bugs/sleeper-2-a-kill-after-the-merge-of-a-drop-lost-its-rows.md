@@ -4,11 +4,8 @@
 
 **Cause.** The rows were to come from the snapshot before the merge, which is only in memory.
 
-**Fix.** At its start, a full depot fills each empty shelf from its history, which is written with the merge (`fill_from_history`).
-To fill the shelf before the merge would need no history, but the store does not know what a publication's definitions mean until it has merged them.
+**First fix, in 0.6.0.** At its start, a full depot filled each empty shelf from its history. That may be off or full, and lacks the authors and the lost updates.
 
-**Test.** `depot_that_is_killed_after_it_merges_the_drop_of_a_table_keeps_the_rows`, and the same for a column.
+**Fix.** The depot fills the shelf [before the merge](../saving-before-a-merge.md), and the reading of the history is deleted. It now does so even if another depot's second-hand rows come with the drop, since those may be fewer.
 
-**Cost.** Such rows have no `written_by` or `written_at`, and include the dropping depot's own. While a shelf stays empty, each start reads the history once, in the background.
-
-**What is left.** A history that is switched off, or had no room for the merge, has nothing to give. Lost updates that the drop ended are not brought back this way.
+**Test.** `depot_that_is_killed_after_it_merges_the_drop_of_a_table_keeps_the_rows`, the same for a column, and the same with no history.

@@ -5,13 +5,15 @@ When the winner was killed just after the two met, 99,999 values of 12.66 became
 
 **Cause.** Only the winner put originals back, from the snapshot before its merge ([rounding-casts.md](../rounding-casts.md)).
 
-**Fix.** The loser does so too, from its history, after the merge and at each start. It writes what the winner's changes make of the original, so a winner's mask or rounding holds.
-Only its own casts count. The entry of a peer's cast may have an earlier write as its old value.
+**First fix, in 0.6.0.** The loser did so too, from its history. That missed large values, a value written between two casts, and all that the history no longer had.
 
-**Test.** `cast_that_loses_a_fork_has_not_rounded_what_only_its_depot_had`, and the two after it.
+**Fix.** No full depot replaces an original [before it has saved it](../saving-before-a-merge.md). What is put back is what the winner's changes make of the original, so a winner's mask or rounding holds.
 
-**Cost.** Each start of a full depot reads, in the background, the tables in which such a cast has ever lost.
+**Test.** `--case SLEEPER-3`.
 
-**What is left.** A value stays rounded if the loser is lost or its history no longer has the cast, and the winner never had the value or is killed as it merges.
-By reading, so does a large value, and one that was written between two casts of the loser.
-If the winner has a `USING` that cannot be repeated, a value that only the loser had is listed as the loser rounded it.
+**A limit.** If every full depot that had a value is lost, it stays as it was cast. Tablets had it too, but a tablet that is sent a cast cannot tell whether that will stand or lose.
+If it stands, no node may have or be sent what it rounded off (ACCESS-3), so a copy in escrow as for a drop would be that leak. The fault destroys the only record that may exist.
+`value_stays_as_it_was_cast_if_the_only_full_depot_that_had_it_is_lost` shows it.
+
+**What is left, by reading.** A value over 32 kB that only the loser had is not put back if the winner's `USING` may mask it, since it would be sent whole.
+If the loser also gives a row its first scope and is then lost, the winner does not connect its own value with the row's new id.

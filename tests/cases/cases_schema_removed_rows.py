@@ -157,7 +157,7 @@ def photograph_that_arrives_after_its_column_is_dropped_is_kept(f):
 
 @case("loss", "TOOLS-209")
 def depot_that_is_restored_to_before_a_drop_keeps_what_its_backup_had(f):
-    """The tablet brings the drop back, but not the rows that it kept."""
+    """The tablet brings the drop back, and of the rows that it kept only the one that was not safe."""
     depot, tablet = f.pair("CREATE TABLE old (id int, note text)")
     tablet.rows("INSERT INTO old VALUES (1, 'cracked rail')")
     f.sync()
@@ -168,9 +168,9 @@ def depot_that_is_restored_to_before_a_drop_keeps_what_its_backup_had(f):
     f.sync()
     restore(f, depot)
     f.sync()
-    expect_cracked_rail(f, depot)
-    counts = depot.rows("SELECT row_data->'rows', row_data->'rows_kept' FROM siding.conflicts")
-    f.expect(counts == [(2, 1)], f"listed: the entry counts {counts}")
+    f.expect([it[2]["note"] for it in kept(depot)] == ["cracked rail", "in no backup"], f"kept: {kept(depot)}")
+    counts = depot.rows("SELECT kind, row_data->'rows', row_data->'rows_kept' FROM siding.conflicts")
+    f.expect(counts == [("removed", 2, None)], f"listed: the entry counts {counts}")
 
 
 @case("loss", "SCHEMA-1")

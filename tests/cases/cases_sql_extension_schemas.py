@@ -1,5 +1,5 @@
 """An extension is in a schema of its own, which is not on the search path."""
-from rig import case, expected_failure, listed
+from rig import case, listed
 from steps_photos import postgres
 from steps_queries import same_as_postgresql, session
 
@@ -161,19 +161,18 @@ def upsert_finds_an_index_that_compares_citext_on_the_path(f):
     upsert_by_a_comparison(f, "public, extensions")
 
 
-def check_with_case(f, body):
+def check_with_case(f, body, *settings, path=""):
     depot = f.add("depot")
     depot.run(["CREATE SCHEMA extensions", "CREATE EXTENSION citext SCHEMA extensions",
                f"CREATE FUNCTION is_allowed(c extensions.citext) RETURNS bool IMMUTABLE LANGUAGE plpgsql {body}",
-               "CREATE TABLE codes (c extensions.citext CHECK (is_allowed(c)))"])
+               "CREATE TABLE codes (c extensions.citext CHECK (is_allowed(c)))", *settings])
     tablet = f.add("tablet", [depot], (1,))
     f.sync()
-    tablet.rows("INSERT INTO codes VALUES ('A')")
+    tablet.rows(f"{path} INSERT INTO codes VALUES ('A')")
     f.sync()
     f.expect(not (found := listed(depot)), f"unlisted: {found}")
 
 
-@expected_failure
 @case("wrong", "POINTS-6")
 def row_that_passes_a_functions_comparison_of_citext_off_the_path_is_not_listed(f):
     check_with_case(f, "AS $$BEGIN RETURN c <> 'a'; END$$")
@@ -182,3 +181,33 @@ def row_that_passes_a_functions_comparison_of_citext_off_the_path_is_not_listed(
 @case("held", "POINTS-6")
 def row_that_passes_a_function_with_its_own_search_path_is_not_listed(f):
     check_with_case(f, "SET search_path = public AS $$BEGIN RETURN c <> 'a'; END$$")
+
+
+ON_THE_PATH = "DO $$BEGIN EXECUTE format('ALTER DATABASE %I SET search_path = public, extensions', current_database()); END$$"
+
+
+@case("wrong", "POINTS-6")
+def row_that_passes_since_its_session_took_citext_off_the_path_is_not_listed(f):
+    check_with_case(f, "AS $$BEGIN RETURN c <> 'a'; END$$", ON_THE_PATH, path="SET search_path = public;")
+
+
+def expect_late_codes(f, wanted, *settings):
+    depot, tablet = f.pair("CREATE SCHEMA extensions", "CREATE EXTENSION citext SCHEMA extensions", "CREATE TABLE codes (c extensions.citext)",
+                           "CREATE FUNCTION is_allowed(c extensions.citext) RETURNS bool LANGUAGE plpgsql AS $$BEGIN RETURN c <> 'a'; END$$", *settings)
+    tablet.cut()
+    tablet.rows("INSERT INTO codes VALUES ('A'), ('a'), ('b')")
+    depot.rows("ALTER TABLE codes ADD CHECK (is_allowed(c))")
+    tablet.heal()
+    f.sync()
+    for node in (depot, tablet):
+        f.expect((found := sorted(it[0] for it in node.rows("SELECT row_data->>'c' FROM siding.conflicts"))) == wanted, f"listed: {found}")
+
+
+@case("wrong", "POINTS-6")
+def late_row_is_compared_with_case_if_citext_is_off_the_databases_path(f):
+    expect_late_codes(f, ["a"])
+
+
+@case("held", "POINTS-6")
+def late_row_is_compared_without_case_if_citext_is_on_the_databases_path(f):
+    expect_late_codes(f, ["A", "a"], ON_THE_PATH)

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_members::{Coverage, Feature, LastFullDepot, Member, Membership, Refusal, Remains};
-use siding_store::{BlobId, NodeId, Reached, Snapshot, Store, Unsynced};
+use siding_store::{BlobId, NodeId, Reached, ScopeId, Seq, Snapshot, Store, Unsynced, WriterId};
 use siding_sync::blobs::Exchange;
 use siding_transport::{Dialler, Identity, Listener, TcpDialler, TcpListener};
 use tokio::runtime::{Builder, Runtime};
@@ -459,6 +459,11 @@ impl Network {
     /// The test of whether a copy may be let go.
     pub fn safety<'a>(&'a self, effort: Effort<'a>) -> Safety<'a> {
         Safety::new(&self.node, effort)
+    }
+
+    /// How far this node's latest backup has each lane of `scope`.
+    pub fn backed_up(&self, scope: ScopeId) -> Result<BTreeMap<WriterId, Seq>> {
+        Ok(local::read(&self.node.store, &local::backup_key(scope))?.unwrap_or_default())
     }
 
     /// Takes in that a backup of the snapshot `saved` has been kept, which is `lacking` some large values.

@@ -132,6 +132,7 @@ fn take_commands(
             Ok(answer.write_all(watcher.print(&selection, json).as_bytes())?)
         }
         Request::Backup { has_blobs_apart } => {
+            database.prepare_backup();
             backup::answer(&database, &network, None, has_blobs_apart, answer)
         }
         Request::SkipAbsentPeers => {

@@ -8,7 +8,7 @@
 //! a fixed amount of memory, is listed as one for which it fails.
 
 use std::cell::Cell;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -16,7 +16,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use siding_net::Effort;
 use siding_query::{MemoryPool, Relation};
-use siding_store::{Dependency, NodeId, Snapshot};
+use siding_store::{Dependency, NodeId, ScopeId, Seq, Snapshot, WriterId};
 use siding_tables::catalog::is_users;
 use siding_tables::{Interpreter, Interrupt, Judge};
 use siding_values::{
@@ -134,6 +134,11 @@ impl Interpreter for Unattended {
         Ok(risk.is_none())
     }
 
+    fn backed_up(&self, scope: ScopeId) -> Result<BTreeMap<WriterId, Seq>> {
+        let heads = self.engine()?.network.backed_up(scope);
+        heads.map_err(Error::internal)
+    }
+
     fn is_ready(&self) -> bool {
         self.engine
             .upgrade()
@@ -149,7 +154,7 @@ impl Interpreter for Unattended {
         let session = self.session(false, settings.clone())?;
         let mut runner = Runner::begin(&session, timestamp_now());
         let catalog_version = runner.catalog().version();
-        let digest = || digest(catalog_version, default, &[], None);
+        let digest = || digest((catalog_version, None), default, &[], None);
         if !self.endless.is_empty() && self.endless.has(&digest()) {
             return Err(out_of_steps());
         }
@@ -195,9 +200,45 @@ impl Judge for ConfinedSession {
         condition: &Expr,
         row: &[Value],
         now: i64,
-        settings: Option<&Settings>,
+        (settings, lacked_citext): (Option<&Settings>, bool),
+    ) -> Result<Value> {
+        let outcome = self.evaluate_without(None, condition, row, (now, settings));
+        if outcome.as_ref().is_ok_and(|it| it.as_bool() != Some(false)) {
+            return outcome;
+        }
+        // This session has every schema on its path. The row's writer may have compared `citext` as `text`.
+        let runner = Runner::begin(&self.session, now);
+        let hidden = match lacked_citext {
+            true => runner.schema_of_citext(),
+            false => runner.citext_off_database_path(),
+        };
+        drop(runner);
+        let with_case =
+            hidden.map(|it| self.evaluate_without(Some(&it), condition, row, (now, settings)));
+        match with_case {
+            Some(Ok(value)) if value.as_bool() != Some(false) => Ok(value),
+            _ => outcome,
+        }
+    }
+}
+
+impl ConfinedSession {
+    /// The schema `hidden` is left off the search path.
+    fn evaluate_without(
+        &self,
+        hidden: Option<&str>,
+        condition: &Expr,
+        row: &[Value],
+        (now, settings): (i64, Option<&Settings>),
     ) -> Result<Value> {
         let mut runner = Runner::begin(&self.session, now);
+        if let Some(hidden) = hidden {
+            runner.change_values(true, |values| {
+                let others = values.search_path.iter().filter(|it| *it != hidden);
+                values.search_path = others.cloned().collect();
+                Ok(())
+            })?;
+        }
         if let Some(settings) = settings {
             runner.change_values(true, |values| {
                 values.formats = Rc::new(settings.clone());
@@ -206,7 +247,7 @@ impl Judge for ConfinedSession {
         }
         let inputs = Vec::from_iter(condition.columns().into_iter().map(|at| &row[at]));
         let catalog_version = runner.catalog().version();
-        let digest = |now| digest(catalog_version, condition, &inputs, now);
+        let digest = |now| digest((catalog_version, hidden), condition, &inputs, now);
         if !self.endless.is_empty()
             && (self.endless.has(&digest(None)) || self.endless.has(&digest(Some(now))))
         {
@@ -243,13 +284,13 @@ impl Judge for ConfinedSession {
 
 /// Names an evaluation by all that its outcome depends on. `now` is `None` if that is not the time.
 fn digest(
-    catalog_version: u64,
+    (catalog_version, hidden_schema): (u64, Option<&str>),
     condition: &Expr,
     inputs: &[&Value],
     now: Option<i64>,
 ) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new();
-    hasher.update(format!("{catalog_version} {now:?} {condition:?}").as_bytes());
+    hasher.update(format!("{catalog_version} {hidden_schema:?} {now:?} {condition:?}").as_bytes());
     for value in inputs {
         hasher.update(blake3::hash(&cell::to_vec(value)).as_bytes());
     }

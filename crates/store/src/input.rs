@@ -8,6 +8,7 @@ pub(crate) mod commit_hook;
 pub(crate) mod editing;
 pub(crate) mod evolution;
 pub(crate) mod overlap;
+pub(crate) mod preview;
 pub(crate) mod row_ids;
 pub(crate) mod successors;
 pub(crate) mod terms;

@@ -293,6 +293,7 @@ impl Store {
             used_numbers: Arc::default(),
             untrimmed_footprints: Untrimmed::default(),
             gate,
+            before_merge: OnceLock::new(),
             after_merge: OnceLock::new(),
             running_merges: Default::default(),
             own_merges: AtomicU64::new(0),

@@ -17,7 +17,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use siding_members::Roster;
-use siding_store::{NodeId, Store};
+use siding_store::{NodeId, ScopeSet, Store};
 use siding_values::{Result, bail, error};
 
 use self::checker::Checker;
@@ -152,6 +152,23 @@ impl Database {
     pub fn start_upkeep(self: &Arc<Self>, interpreter: Arc<dyn Interpreter>) -> Result<()> {
         self.ownership.start(Arc::clone(&interpreter));
         self.checker.start(Arc::downgrade(self), interpreter)
+    }
+
+    /// To be called before a backup takes its snapshot.
+    pub fn prepare_backup(&self) {
+        self.checker.prepare_backup();
+    }
+
+    /// Those of the [other members](Self::other_members) that hold every scope.
+    pub(crate) fn other_full_depots(&self) -> Result<Vec<NodeId>> {
+        let (roster, mut depots) = (Roster::new(&self.store.snapshot()), Vec::new());
+        for node in self.other_members()? {
+            let member = roster.member(node).map_err(from_members)?;
+            if member.is_some_and(|it| it.holdings == ScopeSet::Everything) {
+                depots.push(node);
+            }
+        }
+        Ok(depots)
     }
 
     /// The other nodes that may still write.

@@ -8,7 +8,15 @@ pub fn from_store(error: impl Into<siding_store::Error>) -> Error {
     from_coded(error.sqlstate(), error)
 }
 
-/// The same for an error of the membership.
+/// The other way round, for work that the store has called for. Whatever has failed is worth another attempt.
+pub(crate) fn to_store(error: Error) -> siding_store::Error {
+    match error.state {
+        SqlState::DISK_FULL => siding_store::Error::DiskFull,
+        _ => siding_store::Error::Io(error.to_string()),
+    }
+}
+
+/// An error of the membership as a client sees it.
 pub fn from_members(error: siding_members::Error) -> Error {
     from_coded(error.sqlstate(), error)
 }

@@ -1,10 +1,11 @@
 //! What this crate asks of the layer above: running the SQL that the schema holds, with no client, and
 //! knowing the members.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use siding_store::{Dependency, NodeId};
+use siding_store::{Dependency, NodeId, ScopeId, Seq, WriterId};
 use siding_values::{Expr, Result, Settings, Value};
 
 use crate::interrupt::Interrupt;
@@ -20,6 +21,9 @@ pub trait Interpreter: Send + Sync {
     /// Whether these lanes, up to these positions, are on two full depots, or on one and in its latest backup. Others are waited
     /// for only with that much `patience`.
     fn are_safe(&self, heads: &[Dependency], patience: Duration) -> Result<bool>;
+
+    /// How far this node's latest backup has each lane of `scope`.
+    fn backed_up(&self, scope: ScopeId) -> Result<BTreeMap<WriterId, Seq>>;
 
     /// Evaluates a column's default under these settings, for a row from a node that did not know the
     /// column.
@@ -45,12 +49,13 @@ pub trait Interpreter: Send + Sync {
 /// Evaluates conditions alike on every node.
 pub trait Judge {
     /// Fails with 0A000 if a function asks for anything but its arguments, the judge's rows and the time, which is `now`.
-    /// `settings` take the place of the usual ones.
+    /// `settings` take the place of the usual ones. If the row's writer `lacked_citext` on its search path, or the database
+    /// does, it is enough that the condition holds without that.
     fn evaluate(
         &self,
         condition: &Expr,
         row: &[Value],
         now: i64,
-        settings: Option<&Settings>,
+        settings_and_lacked_citext: (Option<&Settings>, bool),
     ) -> Result<Value>;
 }

@@ -68,6 +68,11 @@ pub trait Context {
         &DEFAULT_SETTINGS
     }
 
+    /// Whether `citext` is off the session's search path, although it is on the database's.
+    fn has_left_out_citext(&self) -> bool {
+        false
+    }
+
     /// `now()`, as in [`Value::TimestampTz`].
     fn transaction_time(&self) -> i64 {
         timestamp_now()

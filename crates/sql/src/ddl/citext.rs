@@ -11,6 +11,7 @@ use siding_values::Result;
 
 use super::literals::Tree;
 use crate::runner::Runner;
+use crate::settings::Values;
 
 /// What kind of SQL a session is binding, as far as the binder cannot tell.
 #[derive(Default)]
@@ -40,12 +41,28 @@ impl Visitor for Casts {
 
 impl Runner {
     /// A dump cannot give every comparison a schema, so while one is restored nothing is hidden.
-    fn is_citext_off_path(&self) -> bool {
+    pub(crate) fn is_citext_off_path(&self) -> bool {
         let catalog = self.catalog();
         let citext = catalog.extensions().find(|it| it.name == "citext");
         citext.is_some_and(|it| {
             !self.search_path().contains(&it.schema) && !self.values().is_restoring()
         })
+    }
+
+    /// The name of the extension's schema.
+    pub(crate) fn schema_of_citext(&self) -> Option<String> {
+        let catalog = self.catalog();
+        let citext = catalog.extensions().find(|it| it.name == "citext")?;
+        let schema = catalog.schemas().find(|it| it.oid == citext.schema)?;
+        Some(schema.name.clone())
+    }
+
+    /// The same, unless that is on the search path with which the database's sessions start.
+    pub(crate) fn citext_off_database_path(&self) -> Option<String> {
+        let schema = self.schema_of_citext()?;
+        let mut values = Values::new("", false);
+        values.use_database_path(&self.catalog());
+        (!values.search_path.contains(&schema)).then_some(schema)
     }
 
     /// [`siding_query::Host::hides_citext`].

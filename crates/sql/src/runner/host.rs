@@ -19,6 +19,10 @@ impl Context for Runner {
         &self.formats[self.format_in_force.get()]
     }
 
+    fn has_left_out_citext(&self) -> bool {
+        self.is_citext_off_path() && self.citext_off_database_path().is_none()
+    }
+
     fn transaction_time(&self) -> i64 {
         self.confinement.iter().for_each(Confinement::note_clock);
         self.started_at.get()

@@ -15,13 +15,17 @@ use crate::runner::Runner;
 const RIGHTS: [&str; 3] = ["role", "session_authorization", "session_replication_role"];
 
 impl Values {
-    /// For a session with no client: searches the database's path, and then every other schema, since
-    /// a function may have been written for a path that only some role or session has.
-    pub fn find_names_as_clients_do(&mut self, catalog: &Catalog) {
+    pub fn use_database_path(&mut self, catalog: &Catalog) {
         if let Some(path) = catalog.settings().find(|it| it.name == "search_path") {
             // One that is not valid leaves the usual path, as it does for a client.
             self.set(&path.name, &path.value).ok();
         }
+    }
+
+    /// For a session with no client: searches the database's path, and then every other schema, since
+    /// a function may have been written for a path that only some role or session has.
+    pub fn find_names_as_clients_do(&mut self, catalog: &Catalog) {
+        self.use_database_path(catalog);
         let mut path = self.search_path.to_vec();
         for schema in catalog.schemas() {
             if !path.contains(&schema.name) {

@@ -154,11 +154,6 @@ pub struct Publication {
 }
 
 impl Publication {
-    pub(crate) fn changes_schema(&self) -> bool {
-        let mut tables = self.batches.iter().flat_map(|it| &it.changes.tables);
-        tables.any(|table| table.is_schema())
-    }
-
     pub fn new(batches: Vec<Batch>, heads: VersionVector) -> Self {
         Self {
             batches,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use siding_crdt::bytes::Reader;
-use siding_crdt::{Document, Record, RowKey, TableId, Version};
+use siding_crdt::{Document, Record, RowId, RowKey, TableId, Version};
 use siding_disk::Result;
 
 use crate::keys::Sink;
@@ -18,6 +18,8 @@ const CHUNK_BYTES: usize = 64 << 10;
 
 /// Each row with the cells to be merged into it.
 pub(crate) type ChangeList = Vec<(RowKey, Document)>;
+
+type ChangedRows<'a> = Box<dyn Iterator<Item = Result<(RowKey, Document)>> + 'a>;
 
 pub(crate) struct Changes {
     /// All of the changes, or `None` once they are in the sorter.
@@ -91,6 +93,23 @@ impl Changes {
             }
         }
         Ok(())
+    }
+
+    /// What has been added for `table`. A row can come more than once.
+    pub(crate) fn of_table(&mut self, table: TableId) -> Result<ChangedRows<'_>> {
+        if let Some(listed) = &self.listed {
+            let rows = listed.iter().filter(move |(key, _)| key.table == table);
+            return Ok(Box::new(rows.cloned().map(Ok)));
+        }
+        let start = RowKey::new(table, RowId(0)).to_bytes();
+        let chunks = Chunk::cut(Merge::new(self.sorter.runs()?, &start, None)?);
+        let rows = chunks.flat_map(|chunk| match chunk {
+            Ok(chunk) => Vec::from_iter(chunk.rows()),
+            Err(error) => vec![Err(error)],
+        });
+        Ok(Box::new(rows.take_while(move |row| {
+            !row.as_ref().is_ok_and(|(key, _)| key.table != table)
+        })))
     }
 
     /// See [`Sorter::set_aside`].

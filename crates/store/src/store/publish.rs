@@ -12,8 +12,8 @@ use crate::gc::live_set::LiveSet;
 use crate::input::batch::{Batch, Publication};
 use crate::input::changes::{Changes, join_rows};
 use crate::input::overlap::{Extent, separate};
+use crate::input::preview::Preview;
 use crate::input::terms::{Source, Terms};
-use crate::read::snapshot::Snapshot;
 use crate::size::Size;
 use crate::sort::run::Run;
 use crate::store::Store;
@@ -24,8 +24,10 @@ use crate::write::revisits::{apply_live_sets, hide, rows_gone_to, show_again};
 /// A merge of this many rows puts compaction off.
 const BURST_ROWS: usize = 8192;
 
+/// See [`Store::precede_merges`].
+pub(crate) type BeforeMerge = fn(&Store, Preview<'_>) -> Result<()>;
 /// See [`Store::follow_merges`].
-pub(crate) type AfterMerge = Box<dyn Fn(Instant, u64, Option<Snapshot>) + Send + Sync>;
+pub(crate) type AfterMerge = Box<dyn Fn(Instant, u64) + Send + Sync>;
 
 /// A publication, taken apart for the write path.
 struct Incoming {
@@ -88,7 +90,9 @@ impl Store {
             // It has its own record of which peers had those writes.
             returned.clear();
         }
-        let before_migration = publication.changes_schema().then(|| self.snapshot());
+        if let Some(before_merge) = self.before_merge.get() {
+            before_merge(self, Preview(&mut publication.batches))?;
+        }
         let references = publication.take_references();
         let upkeep = Upkeep::begin(self, &publication)?;
 
@@ -103,7 +107,7 @@ impl Store {
             self.own_merges.fetch_add(1, Ordering::AcqRel);
         }
         if let Some(after_merge) = self.after_merge.get() {
-            after_merge(began, first_note, before_migration);
+            after_merge(began, first_note);
         }
         Ok(())
     }
@@ -237,13 +241,15 @@ impl Store {
         self.own_merges.load(Ordering::Acquire)
     }
 
+    /// Has [`Store::publish`] call `before_merge` first, with no lock held. What that commits is on disk before the merge
+    /// erases anything. If it fails, the merge is called off.
+    pub fn precede_merges(&self, before_merge: BeforeMerge) {
+        self.before_merge.get_or_init(|| before_merge);
+    }
+
     /// Has [`Store::publish`] call `after_merge` before it returns, with no lock held and with the time at which it began and
     /// the lowest number that its notes can have. What that commits is therefore in place before the merge is acknowledged.
-    /// If the merge has brought definitions, it is also given the snapshot before that.
-    pub fn follow_merges(
-        &self,
-        after_merge: impl Fn(Instant, u64, Option<Snapshot>) + Send + Sync + 'static,
-    ) {
+    pub fn follow_merges(&self, after_merge: impl Fn(Instant, u64) + Send + Sync + 'static) {
         let is_first = self.after_merge.set(Box::new(after_merge)).is_ok();
         assert!(is_first, "only one caller follows the merges");
     }

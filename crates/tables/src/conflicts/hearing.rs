@@ -59,13 +59,14 @@ impl<'a> Hearing<'a> {
         else {
             return Ok(false);
         };
+        let lacked_citext = check.was_met_without_citext(document);
         let hear = |judge: &OnceCell<Result<Box<dyn Judge>>>, rows, on_error: &dyn Fn(&Error)| {
             let judge = judge.get_or_init(|| interpreter.judge(&reader.interrupt, rows));
             let judge = judge.as_ref().map_err(Clone::clone)?;
             let is_broken =
                 check.has_broken(&check.calling_parts, document, |part, now, settings| {
                     judge
-                        .evaluate(part, row, now, settings)
+                        .evaluate(part, row, now, (settings, lacked_citext))
                         .inspect_err(on_error)
                 });
             reader.interrupt.check().map(|()| is_broken)

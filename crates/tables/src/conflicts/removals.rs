@@ -7,7 +7,9 @@
 //! - `shelf.rs` says how the rows are stored, and `keeper.rs` which are kept.
 //! - The record is in the global scope, so that no node has the drop without it. `second_hand.rs` is for a depot that
 //!   gets both from a node which lacks the shelf.
+//! - `escrow.rs` leaves the other nodes their copies of the rows that are not yet safe.
 
+pub(crate) mod escrow;
 pub(crate) mod keeper;
 pub(crate) mod second_hand;
 pub(crate) mod shelf;

@@ -127,6 +127,8 @@ impl Bell {
 
 impl Checker {
     pub fn new(store: &Arc<Store>, sequences: &Arc<Sequences>, ownership: &Arc<Ownership>) -> Self {
+        // Merges can begin before the thread does.
+        store.precede_merges(merged_migrations::save_before_merge);
         let (store, sequences) = (Arc::clone(store), Arc::clone(sequences));
         let (overheard, bell, interrupt, interpreter, should_review, should_hurry, turn, settling) =
             Default::default();
@@ -167,32 +169,20 @@ impl Checker {
             Arc::downgrade(work),
             Arc::clone(work),
         );
-        let mut start = Some(work.store.snapshot());
         work.report(work.ownership.tend());
         bell.ring();
         work.store.listen(move |_| bell.ring());
-        work.store
-            .follow_merges(move |began, first_note, before_migration| {
-                if let Some(work) = weak.upgrade() {
-                    let (store, interrupt) = (&work.store, &work.interrupt);
-                    work.report(
-                        work.migrations
-                            .save_rows(store, before_migration, interrupt),
-                    );
-                    work.follow_merge(began, first_note);
-                }
-            });
+        work.store.follow_merges(move |began, first_note| {
+            if let Some(work) = weak.upgrade() {
+                work.follow_merge(began, first_note);
+            }
+        });
         let builder = thread::Builder::new()
             .name("conflicts".into())
             .stack_size(siding_store::STACK_BYTES);
         let run = move || {
             siding_store::restart_after_panics(|| {
-                if let Some(start) = start.take() {
-                    let (store, interrupt) = (&worker.store, &worker.interrupt);
-                    worker.report(merged_migrations::finish_earlier_run(
-                        store, start, interrupt,
-                    ));
-                }
+                worker.bring_back_saved_values();
                 worker.bell.ring();
                 worker.run();
             });
@@ -234,6 +224,10 @@ impl Checker {
 
     pub fn tend_closed_rows(&self, occasion: Occasion) {
         self.work.tend_closed_rows(occasion);
+    }
+
+    pub fn prepare_backup(&self) {
+        self.work.let_go_of_saved_values(true);
     }
 
     pub fn finish_rescues(&self) -> Result<()> {
@@ -282,6 +276,8 @@ impl Work {
                     put_off_at = None;
                 }
             }
+            self.bring_back_saved_values();
+            self.let_go_of_saved_values(false);
             self.tend_claims(Occasion::AtLeisure);
             self.tend_closed_rows(Occasion::AtLeisure);
             let owes_check = self.ownership.owes_check().unwrap_or(false);
@@ -308,7 +304,21 @@ impl Work {
             .is_some_and(|interpreter| interpreter.is_ready())
     }
 
+    fn bring_back_saved_values(&self) {
+        self.report(self.migrations.bring_back(&self.store, &self.interrupt));
+    }
+
+    fn let_go_of_saved_values(&self, is_starting_backup: bool) {
+        if let Some(database) = self.database.get().and_then(Weak::upgrade) {
+            match self.migrations.let_go(&database, is_starting_backup) {
+                Ok(true) => self.bell.ring(),
+                outcome => self.report(outcome.map(drop)),
+            }
+        }
+    }
+
     fn follow_merge(&self, began: Instant, first_note: u64) {
+        self.bring_back_saved_values();
         self.report(self.ownership.tend());
         self.report(self.sequences.follow_merge(&self.store));
         let stored = self.store.snapshot();

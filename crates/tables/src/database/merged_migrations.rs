@@ -1,60 +1,87 @@
-//! What a full depot saves of its own rows when it merges another depot's migration.
+//! What a full depot does so that a migration destroys no more than it was meant to, whichever node is lost, restored or killed.
 //!
-//! A merge cannot wait or fail, so this comes after it, and reads the rows from the snapshot before it. A run can end
-//! between the two, so the next one makes up for that from the history.
+//! Whatever a merge would erase is saved before it. All that follows a merge goes by stored rows alone, so it can be done again
+//! at any time.
 
+pub(super) mod originals;
 mod overruled_casts;
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use siding_store::{ScopeSet, Store};
+use siding_store::{Preview, ScopeSet, Store};
 use siding_values::Result;
 
+use super::Database;
+use crate::conflicts::removals::escrow::Escrow;
 use crate::conflicts::removals::second_hand;
+use crate::derive::StoredSchema;
+use crate::errors::to_store;
 use crate::interrupt::Interrupt;
 use crate::read::snapshot::Snapshot;
 
-/// The snapshots before the merged migrations that are yet to be looked at.
-#[derive(Default)]
-pub(super) struct MergedMigrations(Mutex<Vec<siding_store::Snapshot>>);
-
-impl MergedMigrations {
-    /// To be called after each merge, with the snapshot `before` it if it has brought definitions. If this fails, the
-    /// next call tries again.
-    pub fn save_rows(
-        &self,
-        store: &Store,
-        before: Option<siding_store::Snapshot>,
-        interrupt: &Arc<Interrupt>,
-    ) -> Result<()> {
-        let before = before.filter(|it| *it.holdings() == ScopeSet::Everything);
-        self.0.lock().extend(before);
-        loop {
-            let Some(before) = self.0.lock().pop() else {
-                return Ok(());
-            };
-            let before = Snapshot::committed(before, interrupt, None);
-            let outcome = second_hand::fill_empty_shelves(store, &before).and_then(|()| {
-                overruled_casts::put_back_originals(store, Some(&before), interrupt)
-            });
-            if outcome.is_err() {
-                self.0.lock().push(before.stored);
-                return outcome;
-            }
-        }
-    }
-}
-
-/// To be called once, with the snapshot at the `start` of a run.
-pub(super) fn finish_earlier_run(
-    store: &Store,
-    start: siding_store::Snapshot,
-    interrupt: &Arc<Interrupt>,
-) -> Result<()> {
-    if *start.holdings() != ScopeSet::Everything {
+/// See [`Store::precede_merges`].
+pub(super) fn save_before_merge(store: &Store, mut preview: Preview) -> siding_store::Result<()> {
+    let stored = store.snapshot();
+    if *stored.holdings() != ScopeSet::Everything {
         return Ok(());
     }
-    second_hand::fill_from_history(store, &Snapshot::committed(start, interrupt, None))?;
-    overruled_casts::put_back_originals(store, None, interrupt)
+    let after = preview.schema(&stored)?;
+    if !Arc::ptr_eq(&after, stored.schema()) {
+        let now = Snapshot::committed(stored.clone(), &Arc::default(), None);
+        second_hand::keep_own_rows(store, &now, &mut preview).map_err(to_store)?;
+    }
+    let after = StoredSchema::catalog_of(&*after);
+    overruled_casts::save_own_values(store, (&stored, after), &mut preview).map_err(to_store)
+}
+
+#[derive(Default)]
+pub(super) struct MergedMigrations {
+    escrow: Escrow,
+    /// Held while originals are put back or deleted.
+    originals_turn: Mutex<()>,
+}
+
+impl MergedMigrations {
+    /// Brings saved values to where queries find them. To be called after each merge, and at a start.
+    pub fn bring_back(&self, store: &Store, interrupt: &Interrupt) -> Result<()> {
+        let stored = store.snapshot();
+        if *stored.holdings() != ScopeSet::Everything {
+            return Ok(());
+        }
+        if !Escrow::is_empty(&stored) {
+            self.escrow.shelve(store)?;
+        }
+        if stored.row_count(originals::TABLE) > 0 {
+            let _turn = self.originals_turn.lock();
+            overruled_casts::put_back_originals(store, interrupt)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the saved values that are no longer needed. True if more may become so without any change of the store.
+    ///
+    /// A lone depot ends an escrow only as a backup starts. Just after one, its deletes would make that backup too
+    /// old for any tablet to be safe.
+    pub fn let_go(&self, database: &Database, is_starting_backup: bool) -> Result<bool> {
+        let (store, stored) = (database.store(), database.store().snapshot());
+        let has_originals = stored.row_count(originals::TABLE) > 0;
+        let is_idle = !has_originals && Escrow::is_empty(&stored);
+        let interpreter = database.checker.interpreter();
+        let Some(interpreter) = interpreter.filter(|it| !is_idle && it.is_ready()) else {
+            return Ok(false);
+        };
+        if *stored.holdings() != ScopeSet::Everything {
+            return Ok(false);
+        }
+        let others = database.other_full_depots()?;
+        if has_originals {
+            let _turn = self.originals_turn.lock();
+            originals::let_go(store, &store.snapshot(), &others)?;
+        }
+        if !Escrow::is_empty(&stored) && (is_starting_backup || !others.is_empty()) {
+            self.escrow.release(store, &*interpreter)?;
+        }
+        Ok(!others.is_empty() && !Escrow::is_empty(&store.snapshot()))
+    }
 }

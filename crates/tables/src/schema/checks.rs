@@ -13,6 +13,7 @@ use siding_values::{
     Body, Context, Expr, ExprKind, NoSession, Result, Settings, SqlState, Value, Volatility,
 };
 
+use super::catalog::stored::to_bytes;
 use super::catalog::{Catalog, Column, Relation, identity};
 use super::layout::{self};
 use crate::time::timestamp;
@@ -20,6 +21,9 @@ use crate::time::timestamp;
 /// A statement's `now()` is earlier than its commit, and its `current_date` is in its own time zone. So a part that
 /// reads the clock is broken only if it is also broken this long before and after the write.
 const DAY_MICROS: u64 = 86_400_000_000;
+
+/// Follows the settings in a row's cell, if its writer compared `citext` as `text` and the database's sessions do not.
+const WITHOUT_CITEXT: u8 = 1;
 
 /// A condition that merged rows are held to.
 #[derive(Clone, Debug)]
@@ -77,17 +81,32 @@ impl RowCheck {
         }
     }
 
-    /// The cell that is to keep a writer's unusual settings, unless these values meet the check without them.
-    pub fn cell_for_settings(&self, row: &[Value], context: &dyn Context) -> Option<ColumnId> {
-        let cell = self.settings_cell?;
-        if self.settings.as_ref() == Some(context.settings()) {
+    /// The cell that is to keep a writer's unusual settings, and its bytes, unless these values meet the check without them.
+    pub fn cell_for_settings(
+        &self,
+        row: &[Value],
+        context: &dyn Context,
+    ) -> Option<(ColumnId, Vec<u8>)> {
+        let (cell, settings) = (self.settings_cell?, context.settings());
+        if !self.calling_parts.is_empty() && context.has_left_out_citext() {
+            return Some((cell, to_bytes(&(settings, WITHOUT_CITEXT))));
+        }
+        if settings == NoSession.settings() || self.settings.as_ref() == Some(settings) {
             return None;
         }
         let usual = At(context.transaction_time(), None);
         let is_met = |part| {
             layout::evaluate(part, row, &usual).is_ok_and(|result| result.as_bool() != Some(false))
         };
-        (!self.calling_parts.is_empty() || !self.parts.iter().all(is_met)).then_some(cell)
+        let is_needed = !self.calling_parts.is_empty() || !self.parts.iter().all(is_met);
+        is_needed.then(|| (cell, to_bytes(settings)))
+    }
+
+    /// Whether the row's writer had taken `citext` off its search path.
+    pub fn was_met_without_citext(&self, document: &Document) -> bool {
+        let bytes = self.settings_cell.and_then(|cell| document.value(cell));
+        let found = bytes.and_then(|it| postcard::from_bytes::<(Settings, u8)>(it).ok());
+        found.is_some_and(|(_, mark)| mark == WITHOUT_CITEXT)
     }
 
     /// Whether a part that calls no user's function is false for these values, or fails for them.

@@ -509,23 +509,45 @@ impl TypeHistory {
         .is_ok_and(|(_, answer)| answer)
     }
 
-    /// Whether a conversion that may round values is abandoned here, and was not in an `earlier` history, if there is one.
-    pub fn abandons_rounding_since(&self, earlier: Option<&Self>) -> bool {
-        let is_new = |id| earlier.is_none_or(|old| old.abandoned.iter().all(|it| it.id != id));
-        let mut abandoned = self.abandoned.iter();
-        abandoned.any(|it| it.method.is_compared() && is_new(it.id))
+    /// Whether it has a conversion that may round values, among those that are abandoned or that `known` lacks.
+    pub fn has_unsettled_rounding(&self, known: &Self) -> bool {
+        let is_unsettled = |id| self.has_abandoned(id) || known.find(id).is_none();
+        let mut all = self.all();
+        all.any(|it| it.method.is_compared() && is_unsettled(it.id))
     }
 
-    /// Whether a cell that names `named` has been through abandoned conversions, which can have lost a part of its value
-    /// by their casts and in no other way. A cast that cuts a text short may be a mask.
-    pub fn was_only_cast_aside(&self, named: Option<ConversionId>) -> bool {
-        let is_no_mask = |step: &&Conversion| {
+    pub fn find(&self, id: ConversionId) -> Option<&Conversion> {
+        self.all().find(|it| it.id == id).map(Arc::as_ref)
+    }
+
+    pub fn has_abandoned(&self, id: ConversionId) -> bool {
+        self.abandoned.iter().any(|it| it.id == id)
+    }
+
+    /// Goes back from the conversion that a cell names, for as long as `is_picked` says, and gives the earliest of those
+    /// whose cast can have lost a part of its value. `None` if one of them may have masked it, as a cast that cuts a text may.
+    pub fn rounding_among(
+        &self,
+        named: Option<ConversionId>,
+        is_picked: impl Fn(ConversionId) -> bool,
+    ) -> Option<ConversionId> {
+        let last = self.unmix(named).0.and_then(|id| self.find(id));
+        let way = std::iter::successors(last, |step| self.find(step.previous?));
+        let mut earliest = None;
+        // Only a hostile peer makes a cycle.
+        for step in way
+            .take(self.all().count())
+            .take_while(|it| is_picked(it.id))
+        {
             let [whole, asked] = [true, false].map(|it| step.method.replayed(it));
-            whole == asked && whole.is_none_or(|(using, _)| keeps_all(uncast(using)))
-        };
-        self.origin(named).is_some_and(|Origin { detour, .. }| {
-            detour.iter().any(|it| it.method.is_compared()) && detour.iter().all(is_no_mask)
-        })
+            if whole != asked || whole.is_some_and(|(using, _)| !keeps_all(uncast(using))) {
+                return None;
+            }
+            if step.method.is_compared() {
+                earliest = Some(step.id);
+            }
+        }
+        earliest
     }
 
     /// How many of the steps have seen the value of a cell that they have not converted.

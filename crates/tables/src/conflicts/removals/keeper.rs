@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use siding_store::{Cell, ColumnId, Document, NodeId, RowKey, ScopeId, TableId, WriteSet};
+use siding_store::{Cell, Dependency, Document, NodeId, RowKey, ScopeId, TableId, WriteSet};
 use siding_values::{Result, Value, cell};
 
 use super::Removal;
-use super::shelf::{KeptOrigin, Shelf};
+use super::shelf::{KeptOrigin, KeptValues, Shelf};
 use crate::derive::lost_updates::Columns;
 use crate::derive::lost_updates::repeats::Digest;
 use crate::errors::from_store;
@@ -22,7 +22,14 @@ pub(crate) enum Remover {
     Peer(NodeId),
 }
 
-/// Fills the shelf of one removal.
+/// A row that is to be kept.
+pub(crate) struct Found {
+    pub kept: KeptValues,
+    /// The places of its removed cells, as far as other nodes than full depots may have those.
+    pub writes: Vec<Dependency>,
+}
+
+/// Finds the rows for the shelf of one removal.
 pub(crate) struct Keeper<'a> {
     /// The committed rows and schema before the removal.
     before: &'a Snapshot,
@@ -30,8 +37,7 @@ pub(crate) struct Keeper<'a> {
     /// `None` if whole rows are kept.
     column: Option<&'a Column>,
     remover: Remover,
-    shelf: Shelf,
-    rows: u64,
+    pub shelf: Shelf,
 }
 
 impl<'a> Keeper<'a> {
@@ -51,7 +57,6 @@ impl<'a> Keeper<'a> {
             column,
             remover,
             shelf: Shelf::of_drop(object),
-            rows: 0,
         })
     }
 
@@ -63,40 +68,40 @@ impl<'a> Keeper<'a> {
             column: None,
             remover: Remover::Local(node),
             shelf: Shelf::for_overwritten(),
-            rows: 0,
         }
     }
 
-    /// Keeps what a drop removes. `erased` gives the part of a row that it erases: the rest stays, and is listed.
-    pub fn keep_dropped(
-        &mut self,
-        mut erased: impl FnMut(RowKey, Document) -> Result<Document>,
-        draft: &mut WriteSet,
+    /// Shows `visit` what a drop removes. `erased` gives the part of a row that it erases: the rest stays, and is listed.
+    pub fn find_dropped(
+        &self,
+        erased: impl Fn(RowKey, Document) -> Result<Document>,
+        mut visit: impl FnMut(Found) -> Result<()>,
     ) -> Result<()> {
         let stored = &self.before.stored;
         for row in stored.rows(TableId(self.table.oid)).documents() {
             self.before.check_interrupt()?;
             let (key, document) = row.map_err(from_store)?;
-            if self.table.admits(key.row) {
-                let erased = erased(key, document.clone())?;
-                self.keep_row((key, &document), &erased, draft)?;
+            if self.table.admits(key.row)
+                && let Some(found) = self.find((key, &document), &erased(key, document.clone())?)?
+            {
+                visit(found)?;
             }
         }
-        self.keep_lost_updates(draft)
+        self.find_lost_updates(visit)
     }
 
-    /// Keeps a row if another node has written a value among the cells that are `removed` from it.
-    pub fn keep_row(
-        &mut self,
+    /// `None` unless another node has written a value among the cells that are `removed` from the row.
+    pub fn find(
+        &self,
         (key, document): (RowKey, &Document),
         removed: &Document,
-        draft: &mut WriteSet,
-    ) -> Result<()> {
-        let mut latest: Option<&Cell> = None;
+    ) -> Result<Option<Found>> {
+        let (mut latest, mut writes): (Option<&Cell>, _) = (None, Vec::new());
         for column in self.table.columns.iter().filter(|it| self.removes(it)) {
             let shown = removed.cell(column.storage.cell);
             let tallies = column.storage.sum.map(|it| removed.tallies(it.tallies));
             for cell in shown.into_iter().chain(tallies.into_iter().flatten()) {
+                writes.push(place_of(cell));
                 if latest.is_none_or(|it| it.version < cell.version)
                     && self.is_peers(document, cell)?
                 {
@@ -105,7 +110,7 @@ impl<'a> Keeper<'a> {
             }
         }
         let Some(latest) = latest else {
-            return Ok(());
+            return Ok(None);
         };
         let author = self.before.stored.written_by(document, latest);
         let origin = KeptOrigin {
@@ -127,11 +132,12 @@ impl<'a> Keeper<'a> {
                 values.push((column.storage.cell, shown_value(column, document)));
             }
         }
-        self.add(&origin, values, draft)
+        let kept = KeptValues { origin, values };
+        Ok(Some(Found { kept, writes }))
     }
 
     /// A drop ends those too.
-    fn keep_lost_updates(&mut self, draft: &mut WriteSet) -> Result<()> {
+    fn find_lost_updates(&self, mut visit: impl FnMut(Found) -> Result<()>) -> Result<()> {
         let before = self.before;
         let columns = Columns::new(before.catalog(), self.table.oid);
         for row in before.lost_updates_in(self.table.oid) {
@@ -157,6 +163,10 @@ impl<'a> Keeper<'a> {
                     author,
                     micros: entry.id.micros,
                 };
+                let writes = match entry.archived {
+                    Some(_) => Vec::new(),
+                    None => lost.iter().map(|cell| place_of(cell)).collect(),
+                };
                 // Of two values of one cell, the later counts.
                 let mut values = BTreeMap::new();
                 for archived in entry.archived.iter() {
@@ -165,7 +175,9 @@ impl<'a> Keeper<'a> {
                 for cell in columns.key(&document).into_iter().chain(lost) {
                     values.insert(cell.column, cell.value.to_vec());
                 }
-                self.add(&origin, values.into_iter().collect(), draft)?;
+                let values = values.into_iter().collect();
+                let kept = KeptValues { origin, values };
+                visit(Found { kept, writes })?;
             }
         }
         Ok(())
@@ -195,33 +207,30 @@ impl<'a> Keeper<'a> {
         Ok(!is_own.map_err(from_store)?)
     }
 
-    fn add(
-        &mut self,
-        origin: &KeptOrigin,
-        values: Vec<(ColumnId, Vec<u8>)>,
-        draft: &mut WriteSet,
-    ) -> Result<()> {
-        self.rows += 1;
-        self.shelf.add(&self.before.stored, origin, values, draft)
+    /// Has `draft` put a row on the shelf.
+    pub fn keep(&self, Found { kept, .. }: &Found, draft: &mut WriteSet) -> Result<()> {
+        (self.shelf).add(&self.before.stored, (kept, kept.origin.row), draft)
     }
 
-    /// Has `draft` list the removal, if anything was kept.
-    pub fn finish(self, draft: &mut WriteSet) -> Result<()> {
-        let Remover::Local(depot) = self.remover else {
-            return Ok(());
-        };
-        if self.rows == 0 {
+    /// Has `draft` list the removal, if it has kept any `rows`.
+    pub fn list(&self, rows: u64, draft: &mut WriteSet) -> Result<()> {
+        if rows == 0 {
             return Ok(());
         }
+        let (Remover::Local(depot) | Remover::Peer(depot)) = self.remover;
         let name = self.before.catalog().listed_name(self.table.oid);
         let removal = Removal {
             table: name.unwrap_or_default(),
             column: self.column.map(|it| it.name.clone()),
-            rows: self.rows,
+            rows,
             depot,
         };
         removal.write(self.shelf, draft)
     }
+}
+
+pub(super) fn place_of(cell: &Cell) -> Dependency {
+    Dependency::at((cell.scope, cell.place.writer), cell.place.position)
 }
 
 /// A cell that reads as `column` does in `row`.

@@ -1,126 +1,65 @@
 //! Drops that reach a full depot without their shelves.
 //!
 //! A tablet passes a drop on, but never has its shelf. If the depot that dropped is then lost, or restored to an earlier
-//! backup, no shelf ever comes. So a depot that merges such a drop keeps what it had itself. If it stops before it has
-//! done so, its next start takes the rows from its history.
+//! backup, no shelf ever comes. So a depot keeps what it has itself, before it merges such a drop. No query shows
+//! those rows until the merge has brought their entry.
 
-use siding_store::{ColumnId, HistoryEntry, HistorySearch, Operation, Store, TableId, Version};
+use std::collections::BTreeSet;
+
+use siding_store::{ColumnId, Preview, RowKey, Store, Version};
 use siding_values::Result;
 
 use super::keeper::{Keeper, Remover};
-use super::shelf::{KeptOrigin, Shelf};
-use super::{Listed, listed};
-use crate::derive::catalog_of;
+use super::shelf::Shelf;
+use super::{Removal, TABLE};
+use crate::conflicts::DISMISSED_RELEASES;
 use crate::errors::from_store;
 use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::{Definition, Oid};
 
-/// A drop that is listed, and has kept nothing.
-struct BareDrop {
-    entry: Listed,
-    shelf: Shelf,
-    object: Oid,
-}
-
-fn bare_drops(stored: &siding_store::Snapshot) -> Result<Vec<BareDrop>> {
-    let mut drops = Vec::new();
-    for entry in listed(stored)? {
-        if let Some(shelf) = Shelf::of_entry(entry.id).filter(|it| it.len(stored) == 0)
-            && let Some(object) = shelf.dropped_object()
-            && catalog_of(stored).definition(object).is_none()
+/// Does that for the drops in `preview`, which is about to be merged into `now`.
+pub(crate) fn keep_own_rows(store: &Store, now: &Snapshot, preview: &mut Preview) -> Result<()> {
+    for (shelf, removal, version) in undismissed_removals(preview)? {
+        let remover = Remover::Peer(removal.depot);
+        let object = shelf.dropped_object();
+        if let Some(keeper) = object.and_then(|it| Keeper::for_drop(now, it, remover))
+            && !brings_shelf(preview, shelf, version).map_err(from_store)?
         {
-            drops.push(BareDrop {
-                entry,
-                shelf,
-                object,
-            });
-        }
-    }
-    Ok(drops)
-}
-
-/// Does that for the drops that have been merged since `before`.
-pub(crate) fn fill_empty_shelves(store: &Store, before: &Snapshot) -> Result<()> {
-    let now = store.snapshot();
-    for BareDrop { entry, object, .. } in bare_drops(&now)? {
-        let remover = Remover::Peer(entry.removal.depot);
-        if let Some(mut keeper) = Keeper::for_drop(before, object, remover) {
-            let mut draft = store.draft(&now);
+            let mut draft = store.draft(&now.stored);
             draft.skip_gate();
-            // Also the values that are still there: the drop's part in their scope may come in a later merge.
-            keeper.keep_dropped(|_, row| Ok(row), &mut draft)?;
+            // Also the values that this merge leaves: the drop's part in their scope may come in a later one.
+            keeper.find_dropped(|_, row| Ok(row), |found| keeper.keep(&found, &mut draft))?;
             store.commit(draft).map_err(from_store)?;
         }
     }
     Ok(())
 }
 
-/// The same for those that an earlier run had merged by `start`. The history does not say who wrote the values, or when.
-pub(crate) fn fill_from_history(store: &Store, start: &Snapshot) -> Result<()> {
-    let stored = &start.stored;
-    for BareDrop {
-        entry,
-        shelf,
-        object,
-    } in bare_drops(stored)?
-    {
-        let known = start.catalog().objects.get(object);
-        let (table, cell) = match known.and_then(|it| it.definition.as_ref()) {
-            Some(Definition::Column(column)) => (column.table, Some(column.storage.cell)),
-            Some(_) => (object, None),
-            None => continue,
-        };
-        let now = store.snapshot();
-        let mut draft = store.draft(&now);
-        draft.skip_gate();
-        let search = HistorySearch {
-            row: None,
-            transaction: None,
-            wants_inserted_values: false,
-        };
-        let mut history = stored.history(search).map_err(from_store)?;
-        while let Some((change, _)) = history.advance().map_err(from_store)? {
-            start.check_interrupt()?;
-            if change.key.table == TableId(table)
-                && let Some(values) = dropped_values(&change, entry.version, cell)
-            {
-                let origin = KeptOrigin {
-                    row: change.key,
-                    scope: change.scopes.0,
-                    has_won: true,
-                    author: None,
-                    micros: 0,
-                };
-                shelf.add(stored, &origin, values, &mut draft)?;
-            }
-        }
-        // Meanwhile the shelf may have come, or the entry been dismissed.
-        let still_bare = bare_drops(&store.snapshot())?;
-        if still_bare.iter().any(|it| it.object == object) && !draft.scopes().is_empty() {
-            store.commit(draft).map_err(from_store)?;
+fn undismissed_removals(preview: &mut Preview) -> Result<Vec<(Shelf, Removal, Version)>> {
+    let mut dismissed = BTreeSet::new();
+    for record in preview.rows(DISMISSED_RELEASES).map_err(from_store)? {
+        dismissed.insert(record.map_err(from_store)?.0.row);
+    }
+    let mut removals = Vec::new();
+    for record in preview.rows(TABLE).map_err(from_store)? {
+        let (RowKey { row: id, .. }, record) = record.map_err(from_store)?;
+        if let Some(shelf) = Shelf::of_entry(id).filter(|_| !dismissed.contains(&id))
+            && let Some(cell) = record.cell(ColumnId::FIRST_USER)
+            && let Ok(removal) = postcard::from_bytes(&cell.value)
+        {
+            removals.push((shelf, removal, cell.version));
         }
     }
-    Ok(())
+    Ok(removals)
 }
 
-/// What `change` has removed, if it may be a part of the `drop` of its table, or of the column in `cell`.
-fn dropped_values(
-    change: &HistoryEntry,
-    drop: Version,
-    cell: Option<ColumnId>,
-) -> Option<Vec<(ColumnId, Vec<u8>)>> {
-    let is_removal = match cell {
-        None => change.operation == Operation::Delete,
-        Some(cell) => (change.values.iter())
-            .any(|it| it.column == cell && it.old.is_some() && it.new.is_none()),
-    };
-    let transaction = change.transaction_id();
-    if !is_removal || transaction.is_some_and(|it| it != drop.transaction()) {
-        return None;
+/// Only rows that the `drop` itself wrote count. Another depot's second-hand ones may be fewer than this one has.
+fn brings_shelf(preview: &mut Preview, shelf: Shelf, drop: Version) -> siding_store::Result<bool> {
+    for row in preview.rows(shelf.table())? {
+        let (_, row) = row?;
+        let mut versions = row.cells().iter().map(|cell| cell.version.transaction());
+        if versions.any(|it| it == drop.transaction()) {
+            return Ok(true);
+        }
     }
-    // Beside a dropped column stands the row's key, which has not changed.
-    let values = change.values.iter();
-    let values = values.filter(|it| cell.is_none_or(|cell| it.column == cell || it.old == it.new));
-    let old = values.filter_map(|it| Some((it.column, it.old.as_ref()?.to_vec())));
-    Some(old.collect())
+    Ok(false)
 }

@@ -13,7 +13,7 @@
 
 use serde::{Deserialize, Serialize};
 use siding_store::{
-    BlobRef, Cell, ColumnId, Document, Location, NodeId, RowId, RowKey, ScopeId, ScopeSet,
+    BlobId, BlobRef, Cell, ColumnId, Document, Location, NodeId, RowId, RowKey, ScopeId, ScopeSet,
     Snapshot, TableId, WriteSet,
 };
 use siding_values::{Result, cell};
@@ -38,6 +38,21 @@ pub(crate) struct KeptOrigin {
     pub micros: u64,
 }
 
+/// What a shelf is to keep of one row.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KeptValues {
+    pub origin: KeptOrigin,
+    pub values: Vec<(ColumnId, Vec<u8>)>,
+}
+
+impl KeptValues {
+    /// The id of a row that has them, if that is inserted in `scope`.
+    pub fn id_in(&self, scope: ScopeId) -> RowId {
+        let content = stable_hash(self) as u32;
+        id_of_copy(self.origin.row.row, content & !RowId::OF_FORMAT_2, scope)
+    }
+}
+
 /// A row on a shelf.
 pub(crate) struct KeptRow {
     key: RowKey,
@@ -49,6 +64,10 @@ impl KeptRow {
     /// The row that its large values belong to.
     pub fn key(&self) -> RowKey {
         self.key
+    }
+
+    pub fn scope(&self) -> Option<ScopeId> {
+        self.document.scope()
     }
 
     pub fn values(&self) -> impl Iterator<Item = &Cell> {
@@ -69,7 +88,7 @@ impl Shelf {
         Self::new(stable_hash(&object), identity::shelf_of_drop(object))
     }
 
-    /// One for values that a migration has overwritten.
+    /// One for values that a migration overwrites.
     pub fn for_overwritten() -> Self {
         let name = rand::random();
         Self::new(name, identity::other_shelf(name))
@@ -95,7 +114,7 @@ impl Shelf {
         self.entry
     }
 
-    fn table(self) -> TableId {
+    pub fn table(self) -> TableId {
         TableId(self.entry.0 as u32)
     }
 
@@ -103,31 +122,25 @@ impl Shelf {
         stored.row_count(self.table())
     }
 
-    /// Has `draft` add a row with `values`, whose large values are those of its `origin` in `stored`.
+    /// Has `draft` add a row. The large values are those of the row `owner` in `stored`, or else of the origin.
     pub fn add(
         self,
         stored: &Snapshot,
-        origin: &KeptOrigin,
-        mut values: Vec<(ColumnId, Vec<u8>)>,
+        (kept, owner): (&KeptValues, RowKey),
         draft: &mut WriteSet,
     ) -> Result<()> {
+        let (origin, mut values) = (&kept.origin, kept.values.clone());
         // A tablet's `UPDATE` can overwrite values too, and no tablet writes in the depots' scope.
         let scope = match stored.holdings() {
             ScopeSet::Everything => ScopeId::DEPOTS,
             ScopeSet::Only(_) => origin.scope,
         };
-        let content = stable_hash(&(origin, &values)) as u32;
-        let id = id_of_copy(origin.row.row, content & !RowId::OF_FORMAT_2, scope);
-        let key = RowKey::new(self.table(), id);
+        let key = RowKey::new(self.table(), kept.id_in(scope));
         for (_, bytes) in &mut values {
-            let Some(reference) = BlobRef::decode(bytes) else {
-                continue;
-            };
-            let (blobs, source) = (stored.blob_store(), reference.id(origin.row));
-            let _pin = blobs.pin(source);
-            if blobs.has(&source) {
-                draft.copy_blob(source, key).map_err(from_store)?;
-            } else {
+            if let Some(reference) = BlobRef::decode(bytes)
+                && !copy_file(stored, reference.id(owner), key, draft)?
+                && !copy_file(stored, reference.id(origin.row), key, draft)?
+            {
                 // Keepers find it as they do after an undo. A peer must not hold the row back until they have.
                 *bytes = as_attachment(reference, bytes);
             }
@@ -173,6 +186,22 @@ impl Shelf {
         let rows = stored.rows_in(self.table(), ids).documents();
         rows.filter_map(move |row| row.map_err(from_store).map(read).transpose())
     }
+}
+
+/// Has `draft` give `row` the large value `source`. False if its bytes are not here.
+pub(crate) fn copy_file(
+    stored: &Snapshot,
+    source: BlobId,
+    row: RowKey,
+    draft: &mut WriteSet,
+) -> Result<bool> {
+    let blobs = stored.blob_store();
+    let _pin = blobs.pin(source);
+    if !blobs.has(&source) {
+        return Ok(false);
+    }
+    draft.copy_blob(source, row).map_err(from_store)?;
+    Ok(true)
 }
 
 fn id_of_copy(origin: RowId, counter: u32, scope: ScopeId) -> RowId {

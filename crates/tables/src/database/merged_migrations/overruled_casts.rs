@@ -4,139 +4,157 @@
 //! change of that column then wins, no cast stands that asked for the rounding, and the originals are written again. That
 //! is not done for a `USING` that may have masked them on purpose.
 //!
-//! The winner had some of them until the two met. The loser has them in its history, also those that the winner never had.
-
-use std::sync::Arc;
+//! No full depot replaces an original before it has saved it. One that casts, or merges a cast, has it on a shelf (`originals.rs`).
+//! One that is on the winning side already writes its own value again, so that it beats the rounded one.
 
 use siding_store::{
-    BlobRef, Cell, CellValue, Document, HistorySearch, Operation, RowKey, Store, TableId,
+    BlobRef, Cell, Document, Preview, RowKey, ScopeId, Snapshot, Store, TableId, WriteSet,
 };
 use siding_values::{Result, cell};
 
+use super::originals::{self, CastColumn, Originals, Record, Shelves, VERSION};
+use crate::conflicts::removals::shelf::{KeptRow, copy_file};
+use crate::derive::catalog_of;
 use crate::errors::from_store;
 use crate::interrupt::Interrupt;
-use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::{Column, Table};
+use crate::schema::catalog::{Catalog, Column};
 use crate::schema::conversions::converted_cell;
 
-/// Gives the rows that such a cast has rounded their originals. With `before`, only for the casts that have lost since.
-pub(super) fn put_back_originals(
+/// Saves the values of `stored` that `preview` is about to round. It brings the schema `after`.
+pub(super) fn save_own_values(
     store: &Store,
-    before: Option<&Snapshot>,
-    interrupt: &Arc<Interrupt>,
+    (stored, after): (&Snapshot, &Catalog),
+    preview: &mut Preview,
 ) -> Result<()> {
-    let now = Snapshot::committed(store.snapshot(), interrupt, None);
-    let mut draft = store.draft(&now.stored);
-    draft.skip_gate();
-    for table in now.catalog().tables() {
-        let columns = overruled_columns(table, before);
-        if columns.is_empty() {
-            continue;
-        }
-        for row in now.stored.rows(TableId(table.oid)).documents() {
-            now.check_interrupt()?;
-            let (key, merged) = row.map_err(from_store)?;
-            let mut originals = Vec::new();
-            for column in &columns {
-                originals.extend(original(column, (key, &merged), before, &now)?);
-            }
-            if !originals.is_empty() {
-                let originals = Document::from_cells(originals);
-                draft.adopt(key, originals).map_err(from_store)?;
-            }
-        }
-    }
-    if draft.scopes().is_empty() {
+    let catalogs = [&**catalog_of(stored), after];
+    let tables = preview.tables().into_iter();
+    let columns = Vec::from_iter(tables.flat_map(|it| CastColumn::all_of(it.0, catalogs)));
+    if columns.is_empty() {
         return Ok(());
+    }
+    let mut coming = Vec::new();
+    for record in preview.rows(originals::TABLE).map_err(from_store)? {
+        coming.extend(Originals::in_record(&record.map_err(from_store)?.1));
+    }
+    let (mut draft, mut shelves) = (store.draft(stored), Shelves::default());
+    draft.skip_gate();
+    for cast in &columns {
+        let (column, id) = (cast.column, cast.column.storage.cell);
+        let is_on_winning_side = cast.known.last_step() == column.storage.history.last_step();
+        for row in preview.rows(TableId(cast.table)).map_err(from_store)? {
+            let (key, change) = row.map_err(from_store)?;
+            let Some(rounded) = change.cell(id).filter(|it| !it.erased) else {
+                continue;
+            };
+            let is_refused = is_on_winning_side && is_overruled(column, rounded);
+            let lacking = cast.originals_for(rounded, true);
+            let lacking = lacking.filter(|all| !coming.contains(all));
+            if !is_refused && lacking.is_none() {
+                continue;
+            }
+            let row = stored.document(key).map_err(from_store)?;
+            // The winner's own conversion can have the same version.
+            let is_source = |own: &&Cell| rounded.version.sources().any(|it| it == own.version);
+            let own = row.cell(id).filter(is_source);
+            let Some(own) = own.filter(|it| !it.erased && row.is_visible()) else {
+                continue;
+            };
+            if is_refused && !is_overruled(column, own) {
+                // It also beats what the loser puts back, which the winner's changes may have had reason to alter.
+                let version = rounded.version.converted().converted();
+                let again = Document::from_cells(vec![Cell {
+                    version,
+                    ..own.clone()
+                }]);
+                draft.adopt(key, again).map_err(from_store)?;
+            } else if let Some(mut originals) = lacking {
+                originals.are_all = false;
+                shelves.add(originals, (key, own), stored, &mut draft)?;
+            }
+        }
     }
     store.commit(draft).map(drop).map_err(from_store)
 }
 
-fn overruled_columns<'t>(table: &'t Table, before: Option<&Snapshot>) -> Vec<&'t Column> {
-    let earlier = before.and_then(|it| it.catalog().table(table.oid));
-    let has_overruled_cast = |column: &&Column| {
-        let known = earlier.and_then(|it| Some(&it.columns[it.position_of(column.oid)?]));
-        let known = known.map(|it| &it.storage.history);
-        !column.has_been_sum() && column.storage.history.abandons_rounding_since(known)
-    };
-    table.columns.iter().filter(has_overruled_cast).collect()
-}
-
-/// A conversion of the `merged` row's cell back to its original, if an overruled cast is all that has changed it.
-fn original(
-    column: &Column,
-    (key, merged): (RowKey, &Document),
-    before: Option<&Snapshot>,
-    now: &Snapshot,
-) -> Result<Option<Cell>> {
-    let id = column.storage.cell;
-    let rounded = merged.cell(id).filter(|it| is_rounded(column, &it.value));
-    let (Some(rounded), Some(scope), true) = (rounded, merged.scope(), merged.is_visible()) else {
-        return Ok(None);
-    };
-    let then = before.map(|it| it.stored.document(key));
-    let then = then.transpose().map_err(from_store)?;
-    let had = then.as_ref().and_then(|it| it.cell(id)).filter(|old| {
-        // The winner's own conversion can have the same version.
-        let is_same_write = rounded.version.sources().any(|it| it == old.version);
-        is_same_write && !old.erased && is_whole(column, &old.value)
-    });
-    let value = match had {
-        Some(old) => Some(old.value.to_vec()),
-        None => before_own_casts(column, key, rounded, now)?.and_then(|it| as_won(column, &it)),
-    };
-    Ok(value.and_then(|it| converted_cell(merged, id, (scope, id), &it)))
-}
-
-/// What a `rounded` cell had before this depot's casts, by its history.
-fn before_own_casts(
-    column: &Column,
-    key: RowKey,
-    rounded: &Cell,
-    now: &Snapshot,
-) -> Result<Option<CellValue>> {
-    let search = HistorySearch {
-        row: Some(key.row),
-        transaction: None,
-        wants_inserted_values: false,
-    };
-    let written_at = rounded.version.transaction().time.micros;
-    let mut history = now.stored.history(search).map_err(from_store)?;
-    let mut casts = Vec::new();
-    while let Some((entry, _)) = history.advance().map_err(from_store)? {
-        // Only a conversion changes a value after its write. A peer's has no time, and may be of a write that never came.
-        let is_cast = entry.transaction.time.micros > written_at;
-        if is_cast && entry.key == key && entry.operation == Operation::Update {
-            let values = entry.values.into_iter();
-            casts.extend(values.filter(|it| it.column == rounded.column));
+/// Gives the rows that such a cast has rounded their shelved originals, and deletes those.
+pub(super) fn put_back_originals(store: &Store, interrupt: &Interrupt) -> Result<()> {
+    let stored = store.snapshot();
+    let mut overruled = Vec::new();
+    for record in Record::all_in(&stored)? {
+        if let Some(column) = record.column(catalog_of(&stored))
+            && let history = &column.storage.history
+            && history.has_abandoned(record.originals.cast)
+        {
+            let rank = history.find(record.originals.cast).map(|it| it.rank);
+            overruled.push((rank, column, record));
         }
     }
-    let mut value = rounded.value.clone();
-    for cast in casts.into_iter().rev() {
-        match cast.old {
-            Some(old) if cast.new.as_ref() == Some(&value) => value = old,
-            _ => break,
+    // What a later cast has kept, an earlier one may have rounded.
+    overruled.sort_by_key(|(rank, ..)| *rank);
+    for (_, column, record) in overruled {
+        let now = store.snapshot();
+        let mut draft = store.draft(&now);
+        draft.skip_gate();
+        for kept in record.shelf.rows(&stored, None) {
+            interrupt.check()?;
+            put_back(column, &kept?, &now, &mut draft)?;
         }
-        if is_whole(column, &value) {
-            return Ok(Some(value));
-        }
+        store.commit(draft).map_err(from_store)?;
+        record.delete(store, &stored).map_err(from_store)?;
     }
-    Ok(None)
+    Ok(())
 }
 
-/// What the winning changes of type make of an `original`. They may round or mask it in their turn.
-fn as_won(column: &Column, original: &[u8]) -> Option<Vec<u8>> {
-    let value = column.try_read(original).ok()?;
-    let mut bytes = Vec::new();
-    column.encode(&value, &mut bytes);
-    Some(bytes)
+/// Does nothing unless overruled casts are all that has changed the value since it was `kept`.
+fn put_back(column: &Column, kept: &KeptRow, now: &Snapshot, draft: &mut WriteSet) -> Result<()> {
+    let original = kept.values().find(|it| it.column != VERSION);
+    let version = kept.values().find(|it| it.column == VERSION);
+    let (Some(original), Some(version), Some(ScopeId::DEPOTS)) = (original, version, kept.scope())
+    else {
+        return Ok(());
+    };
+    let (key, row) = present_row(now, kept.origin.row).map_err(from_store)?;
+    let id = original.column;
+    let is_rounded_original = |cell: &Cell| {
+        let mut sources = cell.version.sources();
+        is_overruled(column, cell) && sources.any(|it| it.to_bytes()[..] == version.value[..])
+    };
+    let is_due = row.cell(id).is_some_and(is_rounded_original) && !column.has_been_sum();
+    let Some(scope) = row.scope().filter(|_| is_due && row.is_visible()) else {
+        return Ok(());
+    };
+    let mut value = original.value.to_vec();
+    if let Some(reference) = BlobRef::decode(&value) {
+        let may_be_masked = (column.storage.history).may_mask(cell::split_conversion(&value).0);
+        if may_be_masked || !copy_file(now, reference.id(kept.key()), key, draft)? {
+            return Ok(());
+        }
+    } else if id == column.storage.cell
+        && let Ok(as_won) = column.try_read(&value)
+    {
+        // The winning changes may round or mask it in their turn. What they cannot convert is listed, as a late write is.
+        value.clear();
+        column.encode(&as_won, &mut value);
+    }
+    let cells = Vec::from_iter(converted_cell(&row, id, (scope, id), &value));
+    let adopted = draft.adopt(key, Document::from_cells(cells));
+    adopted.map_err(from_store)
 }
 
-fn is_rounded(column: &Column, bytes: &[u8]) -> bool {
-    let (named, _) = cell::split_conversion(bytes);
-    column.storage.history.was_only_cast_aside(named)
+/// The row may have got its first scope, and with it a new id.
+fn present_row(now: &Snapshot, key: RowKey) -> siding_store::Result<(RowKey, Document)> {
+    let row = now.document(key)?;
+    if !row.is_visible()
+        && let Some(successor) = now.visible_successor(key)?
+    {
+        return Ok((successor, now.document(successor)?));
+    }
+    Ok((key, row))
 }
 
-fn is_whole(column: &Column, bytes: &[u8]) -> bool {
-    !bytes.is_empty() && !is_rounded(column, bytes) && BlobRef::decode(bytes).is_none()
+/// Whether a cell has been through abandoned conversions, which can have lost a part of its value by their casts and in no other way.
+fn is_overruled(column: &Column, cell: &Cell) -> bool {
+    let (history, (named, _)) = (&column.storage.history, cell::split_conversion(&cell.value));
+    let rounding = history.rounding_among(named, |id| history.has_abandoned(id));
+    !cell.erased && rounding.is_some()
 }

@@ -12,7 +12,7 @@ use siding_store::{NodeId, ScopeSet};
 use siding_values::Result;
 
 use super::roll_call;
-use super::safeguard::{Safeguard, has_second_depot};
+use super::safeguard::Safeguard;
 use crate::database::Database;
 use crate::database::transaction::Isolation;
 use crate::database::upkeep::Upkeep;
@@ -165,7 +165,7 @@ impl Mover {
             .keep_safe(database, &mut tables, VOUCHER_PATIENCE)?;
         let progress = if tables.len() == answered_count {
             Progress::Done
-        } else if has_second_depot(database)? {
+        } else if !database.other_full_depots()?.is_empty() {
             // Nothing changes here when that has the rows.
             Progress::PutOff
         } else {

@@ -8,13 +8,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_members::Roster;
-use siding_store::{Dependency, ScopeId, ScopeSet, Seq, Snapshot, WriterId};
+use siding_store::{Dependency, ScopeId, Seq, Snapshot, WriterId};
 use siding_values::Result;
 
 use crate::database::Database;
 use crate::derive::closing::{closed_rows, rule_chain};
-use crate::errors::{concurrent, from_members, from_store};
+use crate::errors::{concurrent, from_store};
 use crate::schema::catalog::{Oid, Table};
 
 /// Rows may wait for a day. So while their writes are still unsafe, they are read again only this often.
@@ -131,17 +130,4 @@ impl Safeguard {
     pub(crate) fn holds_up(&self, table: Oid) -> bool {
         self.waiting.lock().contains_key(&table)
     }
-}
-
-/// Whether the fleet has a full depot besides this node, which will have the rows unasked.
-pub(super) fn has_second_depot(database: &Database) -> Result<bool> {
-    let stored = database.store().snapshot();
-    let roster = Roster::new(&stored);
-    for node in database.other_members()? {
-        let member = roster.member(node).map_err(from_members)?;
-        if member.is_some_and(|it| it.holdings == ScopeSet::Everything) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }

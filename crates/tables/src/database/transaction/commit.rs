@@ -22,6 +22,7 @@ use super::rescoping::{ClosedRows, is_alone, move_table};
 use super::set_aside::Cause;
 use super::{Transaction, copies, removed_rows, twins};
 use crate::conflicts;
+use crate::database::merged_migrations::originals::CastsOfCommit;
 use crate::database::moving::itinerary::Itinerary;
 use crate::derive::flaws;
 use crate::derive::lost_updates::{Columns, repeats};
@@ -401,6 +402,7 @@ impl Transaction {
             is_undo,
             written_back: None,
             rows_to_keep: Vec::new(),
+            casts: CastsOfCommit::default(),
             touched: Vec::new(),
             parent_key_cells: Vec::new(),
             together: Vec::new(),
@@ -435,6 +437,8 @@ impl Transaction {
                 let late = self.writes_after_copy(table.oid, copies, &latest.stored);
                 writer.written_back = late.map(|late| (cells, late));
             }
+            let has_rival = || Ok(!self.database().other_full_depots()?.is_empty());
+            writer.casts = CastsOfCommit::of(table.oid, (&latest.stored, catalog), has_rival)?;
             writer.write_table(&latest, &table)?;
             let rows = std::mem::take(&mut writer.rows_to_keep);
             removed_rows::keep_overwritten(self, &latest, (table.oid, &rows), &mut writer.draft)?;
@@ -726,6 +730,7 @@ struct RowWriter<'a> {
     rows_to_keep: Vec<RowKey>,
     /// Of the table that is being written.
     parent_key_cells: Vec<ColumnId>,
+    casts: CastsOfCommit<'a>,
     together: Vec<usize>,
     inputs: UpdateInputs,
     own_keys_left: usize,
@@ -880,6 +885,8 @@ impl RowWriter<'_> {
         self.watch_if_parentless(location);
         let mut converted = conversions::cells(version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
+        let stored = &self.closed_rows.latest.stored;
+        (self.casts).keep_originals((key, &seen), &converted, stored, &mut self.draft)?;
         let is_copied = |cell| !erased.contains(&cell) && version.change(cell).is_none();
         let (overwritten, is_any_left) = match &self.written_back {
             Some((cells, late)) => late.keep_overwritten((table, key), version, cells)?,

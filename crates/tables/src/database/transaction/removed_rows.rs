@@ -7,6 +7,7 @@ use siding_values::Result;
 
 use super::Transaction;
 use super::commit::{Sweep, SweepKind, take_listed_values};
+use crate::conflicts::removals::escrow::{self, Unsaved};
 use crate::conflicts::removals::keeper::{Keeper, Remover};
 use crate::errors::from_store;
 use crate::read::snapshot::Snapshot;
@@ -34,7 +35,7 @@ pub(super) fn keep_dropped(
         }
         let before = Snapshot::committed(sweep.seen.clone(), &transaction.reader.interrupt, None);
         let remover = Remover::Local(transaction.database().store().node());
-        let Some(mut keeper) = Keeper::for_drop(&before, object, remover) else {
+        let Some(keeper) = Keeper::for_drop(&before, object, remover) else {
             continue;
         };
         let erased = |key, mut row| {
@@ -46,8 +47,26 @@ pub(super) fn keep_dropped(
             }
             Ok(row)
         };
-        keeper.keep_dropped(erased, draft)?;
-        keeper.finish(draft)?;
+        let interpreter = transaction.database().checker.interpreter();
+        let (mut unsaved, mut rows) = (interpreter.as_deref().map(Unsaved::new), 0);
+        keeper.find_dropped(erased, |found| {
+            if let Some(unsaved) = &mut unsaved {
+                unsaved.note(&found)?;
+            }
+            rows += 1;
+            keeper.keep(&found, draft)
+        })?;
+        keeper.list(rows, draft)?;
+        if let Some(mut unsaved) = unsaved
+            && !unsaved.are_safe()?
+        {
+            keeper.find_dropped(erased, |found| {
+                if unsaved.note(&found)? {
+                    escrow::add(&before.stored, (keeper.shelf, &found.kept), draft)?;
+                }
+                Ok(())
+            })?;
+        }
     }
     Ok(())
 }
@@ -66,10 +85,14 @@ pub(super) fn keep_overwritten(
     let Some(table) = before.catalog().table(table) else {
         return Ok(());
     };
-    let mut keeper = Keeper::for_overwritten(&before, table, transaction.database().store().node());
+    let keeper = Keeper::for_overwritten(&before, table, transaction.database().store().node());
+    let mut kept = 0;
     for &key in rows {
         let row = before.stored.document(key).map_err(from_store)?;
-        keeper.keep_row((key, &row), &row, draft)?;
+        if let Some(found) = keeper.find((key, &row), &row)? {
+            keeper.keep(&found, draft)?;
+            kept += 1;
+        }
     }
-    keeper.finish(draft)
+    keeper.list(kept, draft)
 }

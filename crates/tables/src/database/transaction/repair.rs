@@ -188,6 +188,7 @@ impl Dismissal {
             Remedy::Record(records) => records.iter().try_for_each(|it| record(*it, draft)),
             Remedy::Discard(shelf, seen) => {
                 shelf.clear(seen, draft)?;
+                removals::escrow::discard(*shelf, seen, draft)?;
                 record(*key, draft)
             }
         }

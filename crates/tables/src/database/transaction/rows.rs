@@ -136,15 +136,11 @@ fn keep_settings(
     context: &dyn Context,
     changes: &mut Vec<u8>,
 ) {
-    if table.layout.checks.is_empty() || context.settings() == NoSession.settings() {
-        return;
-    }
     for check in &table.layout.checks {
         if is_written(&check.inputs)
-            && let Some(cell) = check.cell_for_settings(values, context)
+            && let Some((cell, settings)) = check.cell_for_settings(values, context)
             && read_changes(changes).all(|(written, _)| written != cell)
         {
-            let settings = crate::schema::catalog::stored::to_bytes(context.settings());
             crate::schema::row_version::push_change(changes, cell, |out| out.extend(settings));
         }
     }

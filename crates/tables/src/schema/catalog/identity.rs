@@ -69,6 +69,9 @@ pub(crate) fn other_shelf(name: u128) -> TableId {
     TableId(hash_within(&name, FIRST_OID, FIRST_TEMPORARY_OID) / SPACING * SPACING + 2)
 }
 
+/// The store's table for `conflicts/removals/escrow.rs`. It counts as a shelf.
+pub(crate) const ESCROW: TableId = TableId(FIRST_OID + 3);
+
 /// No relation has such an id.
 pub(crate) fn is_shelf(table: TableId) -> bool {
     is_users(table.0) && !table.0.is_multiple_of(SPACING)
