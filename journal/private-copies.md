@@ -60,7 +60,8 @@ The first try also refused `INSERT INTO notes SELECT ... FROM defects` under an 
 | Trace which row each value came from | It would keep `INSERT ... SELECT` working on a tablet with several scopes, at a cost in every operator. A total over two scopes would still be refused. |
 | Have a private copy follow its source when that moves later | The new scope would get values that were overwritten before the move, and every node would if the source lost its scope. Where it stays, only the scope that had the values has them, as with a rule on a copied scope column. |
 
-One way out is left. A private row that arrives after a foreign key to its table goes to every node, since other scopes would have orphans (CORE-122).
+In 0.6.0, a private row that arrived after a foreign key to its table went to every node, since other scopes would have orphans (CORE-122). It now stays, and new children are refused.
+A late child is still an orphan in other scopes. That is listed and can be mended, and a leak cannot.
 
 ## The mode `depots`
 

@@ -73,12 +73,19 @@ def later_foreign_key_to_a_tablets_own_row_leaves_no_orphan(f):
     refer_to_an_audit_row(f, "INSERT INTO audit VALUES (1)")
 
 
-@case("wrong", "CORE-122")
-def private_copy_that_arrives_after_a_foreign_key_goes_to_every_node(f):
+@case("hole", "CORE-122")
+def private_copy_that_arrives_after_a_foreign_key_stays_private_and_gets_no_children(f):
     depot, mate = copy_on_a_tablet(f, (1,))
     tablet = f.nodes[1]
     tablet.cut()
     tablet.rows("DELETE FROM notes")
     depot.rows("ALTER TABLE report ADD FOREIGN KEY (region) REFERENCES audit")
     tablet.heal()
-    f.expect(until(lambda: mate.rows("TABLE audit"), 120), "has-parent: the mate lacks the row")
+    f.sync()
+    f.require(depot.rows("TABLE audit") == [(1,)], "set-up: the depot lacks the row")
+    f.expect(not until(lambda: mate.rows("TABLE audit"), 5), "own-scope: the mate has the row")
+    f.expect((states := [it.state("INSERT INTO report VALUES (1)") for it in (depot, tablet)]) == ["42501"] * 2, f"no-orphan: a child gives {states}")
+    depot.rows("INSERT INTO audit VALUES (3); INSERT INTO report VALUES (3)")
+    depot.rows("SELECT siding.set_replication('audit', 'both')")
+    f.expect(until(lambda: len(mate.rows("TABLE audit")) == 2, 120), "has-parent: the mate lacks the row")
+    f.expect(depot.state("INSERT INTO report VALUES (1)") is None, "accepted: a child is still refused")

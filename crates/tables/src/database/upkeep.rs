@@ -305,7 +305,7 @@ impl Upkeep<'_> {
             )
         };
         *self.snapshot.stored.holdings() == siding_store::ScopeSet::Everything
-            && scopes::is_to_be_opened(self.snapshot.catalog(), &mut row)
+            && scopes::is_to_be_opened(&mut row)
             && unfilled(table, document).next().is_none()
             && !flaws::in_row(&mut row).iter().any(is_listed_value)
     }
@@ -320,7 +320,7 @@ impl Upkeep<'_> {
         let mut buffers = RowBuffers::default();
         let mut row = LazyRow::new(table, id, document, &mut buffers);
         if table.scope == ScopeRule::Global
-            && scopes::is_misplaced(self.snapshot.catalog(), &mut row)
+            && scopes::is_misplaced(&mut row)
         {
             // A rule that was only lost, as in a salvage, must not give every node the rows.
             let definition = self.snapshot.stored.document(stored::key(table.oid));
@@ -332,12 +332,12 @@ impl Upkeep<'_> {
             return Ok((was_unset || was_private).then_some(Location::GLOBAL));
         }
         if table.scope == ScopeRule::Depots
-            && scopes::is_misplaced(self.snapshot.catalog(), &mut row)
+            && scopes::is_misplaced(&mut row)
         {
             return Ok(Some(Location::of(ScopeId::DEPOTS)));
         }
         if let ScopeRule::Column(position) = table.scope
-            && scopes::is_misplaced(self.snapshot.catalog(), &mut row)
+            && scopes::is_misplaced(&mut row)
         {
             let (value, data_type) = (
                 &row.with(&[position])[position],

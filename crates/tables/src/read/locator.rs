@@ -153,7 +153,7 @@ impl<'a> Locator<'a> {
         let Some(stored) = seen.location().filter(|it| *it != wanted) else {
             return Ok(wanted);
         };
-        if wanted == Location::GLOBAL && scopes::is_kept_private(self.catalog, table, seen) {
+        if wanted == Location::GLOBAL && scopes::is_kept_private(table, seen) {
             return Ok(Location::of(stored.scope));
         }
         let may_move = closing::may_move(self.catalog, table, seen, wanted)

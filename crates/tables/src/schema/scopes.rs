@@ -175,16 +175,10 @@ pub(crate) fn may_have_private_rows(table: &Table) -> bool {
 }
 
 /// Whether a row stays in its scope, even if its table's rule would give it to every node.
-pub(crate) fn is_kept_private(
-    catalog: &Catalog,
-    table: &Table,
-    row: &siding_store::Document,
-) -> bool {
+pub(crate) fn is_kept_private(table: &Table, row: &siding_store::Document) -> bool {
     row.cell(private_mark()).is_some()
         && may_have_private_rows(table)
         && row.scope() != Some(ScopeId::GLOBAL)
-        // A tablet may have kept it private without knowing that other tables refer to its own.
-        && catalog.referrers(table.oid).next().is_none()
 }
 
 /// The cell that marks a row as kept private.
@@ -193,14 +187,12 @@ pub(crate) fn private_mark() -> ColumnId {
 }
 
 /// Whether a row is not where its table's rule puts it, because it was written under an earlier rule.
-pub(crate) fn is_misplaced(catalog: &Catalog, row: &mut LazyRow) -> bool {
+pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
     let (table, Some(location)) = (row.table, row.document.location()) else {
         return false;
     };
     match table.scope {
-        ScopeRule::Global => {
-            location != Location::GLOBAL && !is_kept_private(catalog, table, row.document)
-        }
+        ScopeRule::Global => location != Location::GLOBAL && !is_kept_private(table, row.document),
         ScopeRule::Depots => location.scope != ScopeId::DEPOTS,
         ScopeRule::Local => false,
         ScopeRule::Column(position) => {
@@ -218,13 +210,13 @@ pub(crate) fn is_misplaced(catalog: &Catalog, row: &mut LazyRow) -> bool {
 }
 
 /// Whether a row that its table's rule puts on every node is in a scope, because it was written under an earlier rule.
-pub(crate) fn is_to_be_opened(catalog: &Catalog, row: &mut LazyRow) -> bool {
+pub(crate) fn is_to_be_opened(row: &mut LazyRow) -> bool {
     let table = row.table;
     table.scope_options.nulls_everywhere
         && matches!(table.scope, ScopeRule::Column(_) | ScopeRule::Parent(_))
         && !matches!(row.document.scope(), Some(ScopeId::GLOBAL | ScopeId::LOCAL))
         && has_null_scope(table, row.with(deciding_columns(table)))
-        && !is_kept_private(catalog, table, row.document)
+        && !is_kept_private(table, row.document)
 }
 
 /// Checks the rule that a table has just been given.

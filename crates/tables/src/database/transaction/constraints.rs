@@ -445,7 +445,9 @@ impl Transaction {
         decoder.decode(write.row, &version, row)?;
         match link.parent_key(row, key) {
             Reference::None => Ok(()),
-            Reference::Key if self.has_parent(&link, key)? => Ok(()),
+            Reference::Key if self.has_parent(&link, key)? => {
+                self.require_shared_parent(&link, key)
+            }
             Reference::Key | Reference::Impossible => Err(link.missing_parent(catalog, row)),
         }
     }

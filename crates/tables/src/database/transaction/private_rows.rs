@@ -15,10 +15,11 @@ use siding_values::{Error, Result, Value, error, quote_identifier, quote_literal
 
 use super::Transaction;
 use crate::derive::closing::Signs;
+use crate::errors::from_store;
 use crate::read::locator::Locator;
 use crate::read::writes::Tick;
 use crate::schema::catalog::{Oid, ScopeRule, Table};
-use crate::schema::keys::Reference;
+use crate::schema::keys::{Link, Reference};
 use crate::schema::row_version::push_change;
 use crate::schema::scopes;
 
@@ -79,6 +80,22 @@ impl Transaction {
             table.name
         );
         Err(error.with_hint("Give it a scope rule first, or a mode with siding.set_replication."))
+    }
+
+    /// Fails if the only rows with the parent `key` are kept private, since other scopes would have an orphan. A tablet may have
+    /// written those before it knew of the foreign key.
+    pub(super) fn require_shared_parent(&self, link: &Link, key: &[u8]) -> Result<()> {
+        if !self.has_private_rows(link.parent) {
+            return Ok(());
+        }
+        let latest = self.latest();
+        for parent in latest.parents(link, key)? {
+            let row = latest.stored.document(link.parent.key(parent));
+            if !scopes::is_kept_private(link.parent, &row.map_err(from_store)?) {
+                return Ok(());
+            }
+        }
+        self.require_no_private_rows(link.parent.oid, "a foreign key")
     }
 
     /// A cascade has deleted the parent by the time that its child's trigger runs.
@@ -190,8 +207,8 @@ impl Transaction {
             let Ok(location) = locator.locate(table, *row, &version, &seen) else {
                 continue;
             };
-            let was_kept = scopes::is_kept_private(&catalog, table, &seen)
-                && seen.scope() == Some(location.scope);
+            let was_kept =
+                scopes::is_kept_private(table, &seen) && seen.scope() == Some(location.scope);
             if was_kept || placed.contains(row) {
                 if self.scope_for(source)? != Some(location.scope) {
                     return Err(refusal(table, OF_SEVERAL_SCOPES));
