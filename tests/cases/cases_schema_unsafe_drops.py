@@ -1,8 +1,9 @@
 """A drop takes no node's copy of a value that is not yet safe."""
 import hashlib
+import os
 import random
 
-from rig import answer, case, listed, until
+from rig import Skip, answer, case, listed, until
 from steps_merges import pause, resume
 from steps_photos import ATTACH, FORGETFUL, SCOPE, TABLE, delivered, digest, files, take
 from steps_schema import kept
@@ -154,3 +155,32 @@ def random_drops_backups_and_restores_lose_no_value(f):
     shown = str([answer(depot, f"TABLE {it}") for it in [*tables, "siding.conflicts", "siding.removed"]])
     f.expect(len(values) >= 20, f"mixed: only {len(values)} values were written")
     f.expect(not (gone := [it for it in values if it not in shown]), f"visible-listed-or-kept: {gone} of {len(values)} are gone")
+
+
+def add_previous(f, name, depot, scopes=None):
+    if not (binary := os.environ.get("SIDING_PREVIOUS")):
+        raise Skip("SIDING_PREVIOUS does not name the previous release's program")
+    node = f.runs(f.add(name, [depot], scopes, start=False), binary).enrol()
+    f.settle()
+    return node
+
+
+@case("loss", "DROP-1")
+def nodes_of_the_previous_release_carry_the_copies_and_the_originals(f):
+    depot = founder(f, OLD, "CREATE TABLE gaps AS SELECT 12.66 AS mm")
+    tablet = add_previous(f, "tablet", depot, (1,))
+    back_up(f, depot)
+    tablet.rows(LARGE_ROW)
+    f.sync()
+    depot.rows("DROP TABLE old")
+    f.sync()
+    restore(f, depot)
+    comes_to(f, "kept", depot, *LARGE_NOTE)
+    second = add_previous(f, "second", depot)
+    depot.rows("ALTER TABLE gaps ALTER mm TYPE int")
+    f.sync()
+    comes_to(f, "shown", second, *LARGE_NOTE)
+    second.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    f.sync()
+    for node in (depot, second, tablet):
+        f.expect(node.rows("TABLE gaps") == [(13,)] and not listed(node), f"agreed: {node.name} lists {listed(node)}")

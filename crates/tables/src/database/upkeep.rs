@@ -319,9 +319,7 @@ impl Upkeep<'_> {
     ) -> Result<Option<Location>> {
         let mut buffers = RowBuffers::default();
         let mut row = LazyRow::new(table, id, document, &mut buffers);
-        if table.scope == ScopeRule::Global
-            && scopes::is_misplaced(&mut row)
-        {
+        if table.scope == ScopeRule::Global && scopes::is_misplaced(&mut row) {
             // A rule that was only lost, as in a salvage, must not give every node the rows.
             let definition = self.snapshot.stored.document(stored::key(table.oid));
             let was_unset = definition
@@ -331,9 +329,7 @@ impl Upkeep<'_> {
             let was_private = document.cell(scopes::private_mark()).is_some();
             return Ok((was_unset || was_private).then_some(Location::GLOBAL));
         }
-        if table.scope == ScopeRule::Depots
-            && scopes::is_misplaced(&mut row)
-        {
+        if table.scope == ScopeRule::Depots && scopes::is_misplaced(&mut row) {
             return Ok(Some(Location::of(ScopeId::DEPOTS)));
         }
         if let ScopeRule::Column(position) = table.scope
