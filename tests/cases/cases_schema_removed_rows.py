@@ -3,7 +3,7 @@ import hashlib
 import random
 
 from rig import answer, case, connect, errors, listed, until
-from steps_merges import pause, resume
+from steps_merges import absences, pause, resume
 from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, digest, files, set_mode, take
 from steps_schema import kept
 from steps_sync import back_up, comes_to, founder, restore
@@ -238,15 +238,7 @@ def random_migrations_leave_each_peers_value_visible_listed_or_kept(f):
     def migrate():
         depot.state(dice.choice(MIGRATIONS).replace("@", dice.choice(tables)))
 
-    def come_or_go():
-        tablet = dice.choice(tablets)
-        (resume if tablet in away else pause)(tablet)
-        away.symmetric_difference_update([tablet])
-
-    def deliver():
-        for tablet in set(tablets) - away:
-            f.sync(tablet)
-
+    come_or_go, deliver = absences(f, dice, tablets, away)
     for step in dice.choices([write, migrate, come_or_go, deliver], [14, 2, 1, 3], k=120):
         step()
     for tablet in away:

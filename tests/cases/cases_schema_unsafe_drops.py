@@ -4,7 +4,7 @@ import os
 import random
 
 from rig import Skip, answer, case, listed, until
-from steps_merges import pause, resume
+from steps_merges import absences, resume
 from steps_photos import ATTACH, FORGETFUL, SCOPE, TABLE, delivered, digest, files, take
 from steps_schema import kept
 from steps_sync import back_up, comes_to, founder, restore
@@ -46,12 +46,14 @@ def second_depot_that_was_away_gets_the_values_of_a_lost_depots_drop(f):
     f.expect(until(lambda: kept(second) == [("old", "note", {"id": 1, "note": "cracked"})], 60), f"kept: {kept(second)}")
 
 
-def drop_an_unsafe_row(f, depot, tablet):
+def drop_an_unsafe_row(f):
+    depot, tablet = f.pair(OLD, flags=FORGETFUL)
     tablet.rows(LARGE_ROW)
     f.require(until(lambda: delivered(tablet), 60), "set-up: not delivered")
     depot.rows("DROP TABLE old")
     f.require(until(lambda: tablet.state("TABLE old"), 60), "set-up: the tablet has not heard")
     f.expect(not until(lambda: not files(tablet), 5), "left: the tablet has no copy")
+    return depot, tablet
 
 
 def expect_no_copy(f, tablet):
@@ -60,8 +62,7 @@ def expect_no_copy(f, tablet):
 
 @case("loss", "DROP-1")
 def tablets_copy_goes_at_the_second_backup(f):
-    depot, tablet = f.pair(OLD, flags=FORGETFUL)
-    drop_an_unsafe_row(f, depot, tablet)
+    depot, tablet = drop_an_unsafe_row(f)
     back_up(f, depot)
     back_up(f, depot)
     expect_no_copy(f, tablet)
@@ -72,8 +73,7 @@ def tablets_copy_goes_at_the_second_backup(f):
 
 @case("loss", "DROP-1")
 def tablets_copy_goes_when_a_second_depot_has_the_row(f):
-    depot, tablet = f.pair(OLD, flags=FORGETFUL)
-    drop_an_unsafe_row(f, depot, tablet)
+    depot, tablet = drop_an_unsafe_row(f)
     second = f.add("second", [depot])
     expect_no_copy(f, tablet)
     comes_to(f, "kept", second, *LARGE_NOTE)
@@ -81,8 +81,7 @@ def tablets_copy_goes_when_a_second_depot_has_the_row(f):
 
 @case("loss", "DROP-1")
 def tablets_copy_goes_with_the_entry(f):
-    depot, tablet = f.pair(OLD, flags=FORGETFUL)
-    drop_an_unsafe_row(f, depot, tablet)
+    depot, tablet = drop_an_unsafe_row(f)
     depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
     expect_no_copy(f, tablet)
     f.expect(not listed(depot), f"dismissed: {listed(depot)}")
@@ -124,15 +123,6 @@ def random_drops_backups_and_restores_lose_no_value(f):
     def drop():
         depot.state(dice.choice(["DROP TABLE @", "ALTER TABLE @ DROP a", "ALTER TABLE @ DROP b"]).replace("@", dice.choice(tables)))
 
-    def come_or_go():
-        tablet = dice.choice(tablets)
-        (resume if tablet in away else pause)(tablet)
-        away.symmetric_difference_update([tablet])
-
-    def deliver():
-        for tablet in set(tablets) - away:
-            f.sync(tablet)
-
     def gather():
         while away:
             resume(away.pop())
@@ -150,6 +140,7 @@ def random_drops_backups_and_restores_lose_no_value(f):
             depot.start()
         f.sync()
 
+    come_or_go, deliver = absences(f, dice, tablets, away)
     for step in [*dice.choices([write, drop, come_or_go, deliver, backup, go_back], [28, 4, 2, 6, 2, 1], k=120), go_back]:
         step()
     shown = str([answer(depot, f"TABLE {it}") for it in [*tables, "siding.conflicts", "siding.removed"]])

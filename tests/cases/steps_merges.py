@@ -25,3 +25,16 @@ def two_transactions(f, tablet, is_offline, *transactions):
 # ---------------------------------------------------------------- who wrote a row that has changed its scope, and its history
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)", "SELECT siding.set_scope_column('defects', 'region')"]
+
+
+def absences(f, dice, tablets, away):
+    """Two steps of a random run: a tablet goes `away` or returns, and those that are there sync."""
+    def come_or_go():
+        tablet = dice.choice(tablets)
+        (resume if tablet in away else pause)(tablet)
+        away.symmetric_difference_update([tablet])
+
+    def deliver():
+        for tablet in set(tablets) - away:
+            f.sync(tablet)
+    return come_or_go, deliver
