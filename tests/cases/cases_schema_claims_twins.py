@@ -5,7 +5,7 @@ import time
 from collections import Counter
 
 from fleet import free_port
-from rig import answer, case, expected_failure, listed, until
+from rig import answer, case, listed, until
 from steps_expiry import PROMPT
 from steps_sync import back_up, comes_to, restore
 
@@ -35,11 +35,11 @@ def wait_for_move(f, depot):
     f.require(until(lambda: f.sync() and not depot.rows("SELECT FROM siding.rules WHERE rule = 'closed_rows'"), 60), "set-up: the rows have not moved")
 
 
-def expect_alike(f, depot, may_list_more=False):
+def expect_alike(f, depot):
     def differences():
         for what, view in VIEWS.items():
             moved, still = (Counter(depot.rows(view.format(table))) for table in TWINS)
-            if still - moved or (moved - still and (what == "rows" or not may_list_more)):
+            if moved != still:
                 return f"same-{what}: on {depot.name}, only the moved table has {[*moved - still]}, and only the other has {[*still - moved]}"
     until(lambda: f.sync() and not differences(), 15, 1)
     f.require(not (found := differences()), found or "same: both tables")
@@ -47,7 +47,6 @@ def expect_alike(f, depot, may_list_more=False):
 
 @case("held", "LIMIT-12")
 def random_late_writes_merge_as_if_the_row_had_stayed(f):
-    """The moved table may list more while SHUNT-2 and SHUNT-4 are open, but never less."""
     draw, numbers = random.Random(f.opts.seed), iter(range(100, 10000))
     twists = {it for it in ["collects", "migrates", "deletes", "restarts", "splits", "rescopes", "old depot", "again", "mates"] if draw.random() < 0.4}
     f.note(sorted(twists))
@@ -130,7 +129,7 @@ def random_late_writes_merge_as_if_the_row_had_stayed(f):
         node.heal()
         time.sleep(draw.choice([0, 1]))
     second.heal()
-    expect_alike(f, depot, may_list_more=True)
+    expect_alike(f, depot)
     if "again" in twists:
         work(depot, 20, True)
         collect()
@@ -141,8 +140,8 @@ def random_late_writes_merge_as_if_the_row_had_stayed(f):
             work(node, 5, True)
         for node in copies:
             node.heal()
-        expect_alike(f, depot, may_list_more=True)
-    expect_alike(f, second, may_list_more=True)
+        expect_alike(f, depot)
+    expect_alike(f, second)
     f.sound()
 
 
@@ -205,7 +204,6 @@ def late_delete_of_a_collected_row_that_lost_to_another_leaves_a_sum_whole(f):
     delete_twice(f, PROMPT)
 
 
-@expected_failure
 @case("wrong", "SHUNT-2")
 def late_value_that_a_mate_has_corrected_is_no_lost_update(f):
     """The depot has forwarded north's value, and ended its entry, before it hears that south had replaced it."""
@@ -241,13 +239,77 @@ def forwarded_delete_can_be_undone(f):
     expect_alike(f, depot)
 
 
-@expected_failure
-@case("wrong", "SHUNT-4")
-def late_delete_of_a_deleted_row_is_no_conflict(f):
-    depot, tablet = f.pair(*(sql.format(table) for sql in TABLE for table in TWINS))
+def delete_a_deleted_row(f, flags=(), is_undone=False):
+    depot, tablet = f.pair(*(sql.format(table) for sql in TABLE for table in TWINS), flags=flags)
     back_up(f, tablet)
     move_and_restore(f, depot, tablet, meanwhile=["DELETE FROM {0} WHERE id = 3"])
+    if is_undone:
+        depot.run(["SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE operation = 'delete'"])
     on_both(tablet, "DELETE FROM {0} WHERE id = 3")
     tablet.heal()
     f.sync()
-    comes_to(f, "no-false-conflict", depot, "SELECT table_name, row_data FROM siding.conflicts", [], 10)
+    entries = [(table, "update_delete") for table in TWINS] * is_undone
+    comes_to(f, "listed-alike", depot, "SELECT table_name::text, kind FROM siding.conflicts ORDER BY 1", entries, 10)
+    f.sound()
+
+
+@case("wrong", "SHUNT-4")
+def late_delete_of_a_deleted_row_is_no_conflict(f):
+    delete_a_deleted_row(f)
+
+
+@case("wrong", "SHUNT-4")
+def late_delete_of_a_collected_row_is_no_conflict(f):
+    delete_a_deleted_row(f, PROMPT)
+
+
+@case("wrong", "SHUNT-4")
+def late_delete_of_a_row_that_an_undo_has_put_back_is_listed_for_that(f):
+    delete_a_deleted_row(f, is_undone=True)
+
+
+def delete_a_late_addition(f, flags=(), has_heard_of_delete=True):
+    """South has deleted the rows that north added to, and is lost. North or west carries the delete to the depot."""
+    depot, north, south = mates(f, flags=flags)
+    if not has_heard_of_delete:
+        south.stop()
+        south.sync_port = free_port()
+        west = f.add("west", [depot, south.start()], (1,), flags)
+        f.settle()
+    tablets = [north, south] if has_heard_of_delete else [north, south, west]
+    for tablet in tablets:
+        back_up(f, tablet)
+    move_and_restore(f, depot, *tablets)
+    on_both(north, "UPDATE {0} SET n = n + 5 WHERE id IN (2, 3)")
+    south.links["north"].heal()
+    comes_to(f, "set-up", south, "SELECT sum(n) FROM moved", [("10",)])
+    if not has_heard_of_delete:
+        south.cut()
+        west.links["south"].heal()
+    # The second addition wins its column, so the delete ends the first by a mark.
+    on_both(south, "UPDATE {0} SET n = n + 1 WHERE id = 3")
+    on_both(south, "DELETE FROM {0} WHERE id IN (2, 3, 6)")
+    carrier = tablets[0] if has_heard_of_delete else west
+    comes_to(f, "set-up", carrier, "SELECT count(*) FROM moved", [("9",)])
+    south.stop()
+    for tablet in carrier, north:
+        tablet.links["depot"].heal()
+        comes_to(f, "set-up", tablet, "SELECT count(*) FROM siding.scope_rules", [("1",)])
+    # Nobody else had written the third row, so nobody vouches for its delete.
+    comes_to(f, "applied", depot, "SELECT id, n FROM moved WHERE id IN (2, 3, 6)", [("6", "0")], 15)
+    comes_to(f, "listed", depot, "SELECT count(*) FROM siding.conflicts WHERE row_data ? '_deleted'", [("1",)], 15)
+
+
+@case("loss", "SHUNT-5")
+def lost_tablets_delete_is_applied_if_it_has_erased_a_late_addition(f):
+    delete_a_late_addition(f)
+
+
+@case("loss", "SHUNT-5")
+def lost_tablets_delete_of_a_collected_row_is_applied_if_it_has_erased_a_late_addition(f):
+    delete_a_late_addition(f, PROMPT)
+
+
+@case("loss", "SHUNT-5")
+def lost_tablets_delete_is_applied_if_it_has_passed_the_addition_that_it_erased(f):
+    delete_a_late_addition(f, has_heard_of_delete=False)

@@ -6,7 +6,7 @@ from cases_schema_cascades import CASCADE
 from cases_schema_drops import DROP_SPARES, TAGGED
 from cases_upgrades_names import NEEDS_BINARY, old_depot
 from fleet import free_port
-from rig import Skip, answer, by_hand, case, expected_failure, listed, until
+from rig import Skip, answer, by_hand, case, listed, until
 from steps_expiry import PROMPT, collected
 from steps_schema import SPARES, take_schema
 from steps_sync import DEFECTS, bulk, comes_to
@@ -137,7 +137,6 @@ def late_move_revives_a_collected_row_of_0_1_0(f):
 
 
 @by_hand(NEEDS_0_1)
-@expected_failure
 @case("wrong", "LEFT-6")
 def late_move_revives_a_collected_row_that_a_lone_node_of_0_1_0_gave_its_scope(f):
     move_a_collected_row(f, is_old=True, schema=[DEFECTS[0], OPEN, DEFECTS[1]])

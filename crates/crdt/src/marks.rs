@@ -6,7 +6,7 @@
 //! A node that was away for longer gets the cell without the marks, and keeps values that were replaced. Its fingerprints
 //! then differ, and repair brings those values to a node that has had them before. That node [erases](erasures_of_replaced)
 //! them. Until then the first node lists too much, and never too little. If it moves the row first, those values are new in
-//! the row's next scope. They cannot be told from late ones there, so every node lists them.
+//! the row's next scope, so a full depot [judges them](erasures_of_moved) by the scope where they were written.
 //!
 //! That does not serve a value that has been archived, since no row has it. So a mark that the dropper may not have had
 //! is [written anew](renewed_marks), if it may end such a value.
@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 use crate::bytes::{Reader, put_varint};
 use crate::document::edit::{Edit, Role, ScopeTag};
 use crate::document::{Cell, CellValue, Document, find};
-use crate::ids::{ColumnId, ScopeId, WriterId, digest};
+use crate::ids::{ColumnId, RowId, ScopeId, WriterId, digest};
 use crate::stamp::{Dot, HybridTimestamp, Version};
 
 impl Document {
@@ -173,6 +173,34 @@ pub fn renewed_marks<E>(
     }
     let renew = |mark| renewed(mark, stored, change);
     Ok(unheard.into_iter().map(renew).collect())
+}
+
+/// Later forms of the marks that joining `change` to `stored` would drop, although they alone end a value in another fragment.
+/// A scope that the row has left keeps its values for good, and would bring them back. The dropper renews those that it has.
+pub fn marks_of_values_left_behind(stored: &Document, change: &Document) -> Vec<Cell> {
+    let has_dropped = |row: &Document| row.cell(ColumnId::MARKS_DROPPED).is_some();
+    let has_moved = stored.has_fragments() || change.has_moved();
+    if !has_moved || !(has_dropped(stored) || has_dropped(change)) {
+        return Vec::new();
+    }
+    let cells = Vec::from_iter(stored.proven_cells().chain(change.proven_cells()));
+    let is_dropped =
+        |cell: &Cell| stored.drops_mark(cell.scope, cell) || change.drops_mark(cell.scope, cell);
+    let (dropped, kept): (Vec<&Cell>, Vec<&Cell>) = cells.iter().partition(|it| is_dropped(it));
+    let ends = |cell: &Cell, value: &Cell| {
+        cell.column == value.column && cell.compare_edits(value).is_some_and(|it| it.is_gt())
+    };
+    let is_needed = |mark: &&Cell| {
+        let mut values = kept.iter().filter(|it| it.is_edit_with_value());
+        values.any(|value| {
+            value.scope != mark.scope && ends(mark, value) && !kept.iter().any(|it| ends(it, value))
+        })
+    };
+    let marks = dropped
+        .into_iter()
+        .filter(|it| it.role() == Some(Role::Mark));
+    let needed = marks.filter(is_needed);
+    needed.map(|mark| renewed(mark, stored, change)).collect()
 }
 
 /// Later forms of the marks of `stored` that `change` would drop, if they `are_needed`. That is asked of each scope that
@@ -355,6 +383,41 @@ pub fn erasures_of_replaced<E>(
             && stored.lacks(cell)
         {
             erasures.push(cell.erasure(cell.scope, &[]));
+        }
+    }
+    Ok(erasures)
+}
+
+/// The same for the edits that a move has copied, which have new dots. `has_had_in` tells whether this node's heads cover
+/// a write in a scope. It must hold every scope, so that a move's copy never comes without what it was made from.
+pub fn erasures_of_moved<E>(
+    row: RowId,
+    (stored, change): (&Document, &Document),
+    mut has_had_in: impl FnMut(ScopeId, Version) -> Result<bool, E>,
+) -> Result<Vec<Cell>, E> {
+    let came_with_move = |cell: &Cell| {
+        let mut beside = change.cells_at(cell.scope, cell.place);
+        cell.place != Dot::PENDING && beside.any(|it| it.column.is_location())
+    };
+    let mut erasures = Vec::new();
+    let scopes = stored.fragments().map(|cells| cells[0].scope);
+    for origin in scopes.filter(|it| stored.marks_dropped_until(*it).is_some()) {
+        for copy in change.proven_cells().filter(|it| it.is_edit_with_value()) {
+            // One that has come in any other way may be a late write, which is arriving for the first time.
+            let is_mere_copy = |it: &Cell| {
+                let may_be_original = it.was_edited_in(row, it.scope);
+                !it.is_form_of(copy) || (came_with_move(it) && !may_be_original)
+            };
+            if copy.was_edited_in(row, origin)
+                && !copy.is_tally()
+                && is_beaten(copy, stored.cell(copy.column))
+                && !stored.all_cells().any(|it| it.is_form_of(copy))
+                && !stored.has_ended(copy)
+                && change.all_cells().all(is_mere_copy)
+                && has_had_in(origin, copy.version)?
+            {
+                erasures.push(copy.erasure(copy.scope, &[]));
+            }
         }
     }
     Ok(erasures)

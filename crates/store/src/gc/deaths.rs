@@ -201,7 +201,7 @@ pub(crate) fn keep_dead(
     if document.cell(ColumnId::DELETED).is_some() {
         return Ok(());
     }
-    for scope in scopes_to_ask(document, holdings) {
+    for scope in scopes_to_ask(snapshot, holdings, key, document)? {
         if needs_no_link(key, scope) && snapshot.has_death_record(scope, key)? {
             ensure_deleted(document);
             break;
@@ -211,11 +211,19 @@ pub(crate) fn keep_dead(
 }
 
 /// The scopes where this node would have a record of the row. A tablet may have had it in any. A
-/// depot has too many to ask, and has had it where it was born.
-fn scopes_to_ask(document: &Document, holdings: &ScopeSet) -> SmallVec<[ScopeId; 4]> {
+/// depot has too many to ask, and has had it where it was born, unless 0.1.0 has forgotten that.
+fn scopes_to_ask(
+    snapshot: &Snapshot,
+    holdings: &ScopeSet,
+    key: RowKey,
+    document: &Document,
+) -> Result<SmallVec<[ScopeId; 4]>> {
     let mut scopes = SmallVec::from_slice(&[ScopeId::GLOBAL]);
     match holdings {
         ScopeSet::Only(held) => scopes.extend(held.iter().copied()),
+        ScopeSet::Everything if may_have_left_its_records(key, document) => {
+            scopes.extend(snapshot.scopes()?);
+        }
         ScopeSet::Everything => {
             let root = document.value(ColumnId::LOCATION);
             scopes.extend(root.and_then(Location::decode).map(|birth| birth.scope));
@@ -225,7 +233,18 @@ fn scopes_to_ask(document: &Document, holdings: &ScopeSet) -> SmallVec<[ScopeId;
     }
     scopes.sort_unstable();
     scopes.dedup();
-    scopes
+    Ok(scopes)
+}
+
+/// Whether the row's root may have been [forgotten](crate::moves::forwarding::forgotten_root), and it has moved since.
+/// That took its links too. Only a row that was born in the global scope is collected in any other.
+fn may_have_left_its_records(key: RowKey, document: &Document) -> bool {
+    key.row.is_of_format_2()
+        && key.row.is_born_in(ScopeId::GLOBAL)
+        && document
+            .cell_in(ScopeId::GLOBAL, ColumnId::LOCATION)
+            .is_none()
+        && document.cells().iter().any(|cell| cell.column.is_link())
 }
 
 #[cfg(test)]

@@ -23,7 +23,7 @@ use siding_crdt::{
 };
 use siding_disk::Result;
 
-use crate::gc::deaths::reopen;
+use crate::gc::deaths::{copied_rows, reopen};
 use crate::keys::{self, Sink};
 use crate::read::snapshot::Snapshot;
 
@@ -139,6 +139,14 @@ fn was_plainly_deleted(snapshot: &Snapshot, scope: ScopeId, key: RowKey) -> Resu
         }
     }
     Ok(false)
+}
+
+impl Snapshot {
+    /// For a row that has been collected in `scope`: whether it may have been deleted for a copy of its table.
+    pub fn may_live_on_in_copy(&self, scope: ScopeId, key: RowKey) -> Result<bool> {
+        Ok(self.has_death_record(scope, copied_rows(key.table, scope))?
+            && !was_plainly_deleted(self, scope, key)?)
+    }
 }
 
 /// Takes back the mark that lists a late delete of a collected row, if no copy has that row. A node with no record

@@ -10,8 +10,8 @@ use siding_crdt::provenance::{is_forged, unsigned_link};
 use siding_crdt::rootless::{epitaph, has_epitaph, join_epitaphs};
 use siding_crdt::tombstone::is_tombstone_in;
 use siding_crdt::{
-    Cell, ColumnId, Document, Dot, Horizon, Location, RowKey, ScopeId, Seq, TableId, Version,
-    WriterId, marks,
+    Cell, ColumnId, Document, Dot, Horizon, Location, RowKey, ScopeId, ScopeSet, Seq, TableId,
+    Version, WriterId, marks,
 };
 use siding_disk::Result;
 
@@ -143,7 +143,16 @@ impl<'a> Sieve<'a> {
         for erasure in marks::erasures_of_replaced(stored, change, has_had)? {
             change.join_cell(erasure);
         }
+        if *self.snapshot.holdings() == ScopeSet::Everything {
+            let has_had_in = |scope, write| self.has_had_write(scope, write);
+            for erasure in marks::erasures_of_moved(key.row, (stored, change), has_had_in)? {
+                change.join_cell(erasure);
+            }
+        }
         for mark in marks::renewed_marks(stored, change, |cell| self.is_new(cell))? {
+            change.join_cell(mark);
+        }
+        for mark in marks::marks_of_values_left_behind(stored, change) {
             change.join_cell(mark);
         }
         let are_needed = |drop| self.needed_marks.are_in(self.snapshot, stored, drop);
@@ -247,14 +256,15 @@ impl<'a> Sieve<'a> {
         if cell.place.writer > WriterId::LAST_REISSUER || may_be_forwarded {
             return Ok(false);
         }
-        let lane @ (scope, author) = (cell.scope, cell.version.author);
-        let (head, holes) = (
-            self.snapshot.head(scope, author)?,
-            self.snapshot.holes(scope),
-        );
-        Ok(cell.place != Dot::PENDING
-            && head.is_some_and(|head| head.covers(cell.version))
-            && holes.is_ok_and(|holes| holes.ranges_of(lane).next().is_none()))
+        Ok(cell.place != Dot::PENDING && self.has_had_write(cell.scope, cell.version)?)
+    }
+
+    /// The same for whatever the transaction `write` has put in `scope`.
+    fn has_had_write(&self, scope: ScopeId, write: Version) -> Result<bool> {
+        let head = self.snapshot.head(scope, write.author)?;
+        let holes = self.snapshot.holes(scope);
+        Ok(head.is_some_and(|head| head.covers(write))
+            && holes.is_ok_and(|holes| holes.ranges_of((scope, write.author)).next().is_none()))
     }
 
     /// What lists the late writes of a collected row with its key, if `change` has the row as it was.

@@ -574,6 +574,40 @@ fn a_late_parcel_lists_its_value_only_if_that_was_not_replaced_before_marks_were
     }
 }
 
+#[test]
+fn a_move_by_a_node_that_has_missed_a_dropped_mark_lists_only_what_was_not_replaced() {
+    for was_seen in [true, false] {
+        let (mut fleet, old) = fleet_of(&["all", "ab", "b"]);
+        let key = old[0];
+        fleet.commit_with(TABLET, |it, draft| it.note(TABLET, draft, key, b"cracked"));
+        if was_seen {
+            fleet.sync(TABLET, DEPOT);
+        }
+        fleet.commit_with(DEPOT, |it, draft| it.note(DEPOT, draft, key, b"mended"));
+        fleet.pass(Duration::from_secs(60));
+        fleet.commit_with(DEPOT, |it, draft| {
+            let seen = it.store(DEPOT).snapshot().document(key).unwrap();
+            draft.drop_marks(key, &seen, u64::MAX).unwrap();
+        });
+        relocate(&mut fleet, TABLET, key, 'b');
+        // The tablet is lost before repair could show the depot what it had.
+        let has_moved = |it: &Fleet| {
+            it.store(DEPOT)
+                .snapshot()
+                .document(key)
+                .unwrap()
+                .has_moved()
+        };
+        fleet.connect(TABLET, DEPOT);
+        fleet.flights_until(has_moved);
+        fleet.links.clear();
+        assert_eq!(lists(&fleet, key, b"cracked"), !was_seen);
+        fleet.sync(MATE, DEPOT);
+        let row = fleet.store(MATE).snapshot().document(key).unwrap();
+        assert_eq!(row.unshown_edits().is_empty(), was_seen, "{row:?}");
+    }
+}
+
 /// Whether the depot lists `value` as a lost update of the row.
 fn lists(fleet: &Fleet, key: RowKey, value: &[u8]) -> bool {
     let row = fleet.store(DEPOT).snapshot().document(key).unwrap();

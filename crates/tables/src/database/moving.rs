@@ -1,6 +1,8 @@
 //! Taking closed rows to their scopes: the roll call, the move and its rescue. `derive/closing.rs` has the idea.
 
+mod accounts;
 pub(crate) mod claims;
+mod destinations;
 pub(crate) mod former_spares;
 pub(crate) mod forwarding;
 pub(crate) mod itinerary;

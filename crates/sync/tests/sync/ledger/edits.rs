@@ -199,11 +199,6 @@ impl Ledger {
                 row.value(*column) == Some(value)
             };
             let is_lost = !is_shown && !ended.contains(given);
-            // A node that has missed a dropped mark can take a replaced value to another scope.
-            let may_lack_marks = row.has_moved() && self.edits.has_dropped_marks;
-            if may_lack_marks && !is_lost {
-                continue;
-            }
             assert_eq!(
                 listed.contains(given),
                 is_lost,

@@ -4,11 +4,12 @@
 //! Every tablet can write that id, and cells are not signed, so no depot may apply such a write as it comes. Once the
 //! author has heard of the move it *claims* its writes, and a full depot then applies them (`forwarding.rs`).
 //!
-//! A claim has only hashes of the cells. So all that a depot forwards has passed the checks of sync.
+//! A claim has only hashes of the cells, and an [`Account`] of each row. So every value that a depot forwards has passed
+//! the checks of sync. 0.6.0 writes no accounts and reads none, and goes by the hashes of marks and deletes instead.
 //!
 //! ```text
 //! a note:     | 'w' | table: 4 | row id: 16 | a document that has the writes |
-//! a record:   | Claim |     in postcard's encoding
+//! a record:   | Claim | Accounts |     in a column each, in postcard's encoding
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use siding_store::{
     Snapshot, Store, Version, WriterId,
 };
 
+use super::accounts::Account;
 use super::rescue::decode;
 use crate::derive::catalog_of;
 use crate::derive::overtaken::{CLAIMS, OVERTAKEN};
@@ -26,6 +28,7 @@ use crate::schema::catalog::ScopeRule;
 
 /// A later format takes another column.
 const RECORD: ColumnId = ColumnId::FIRST_USER;
+const ACCOUNTS: ColumnId = ColumnId(RECORD.0 + 1);
 const ROWS_IN_A_RECORD: usize = 1 << 10;
 
 /// By the rows' old keys.
@@ -50,6 +53,27 @@ impl Claim {
     }
 }
 
+/// By the rows' old keys.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Accounts {
+    pub rows: BTreeMap<RowKey, Account>,
+    signature: Signature,
+}
+
+impl Accounts {
+    /// Those in `record`, if it has any that `author` has signed.
+    pub fn read(fleet: FleetId, author: NodeId, record: &Document) -> Option<Self> {
+        let accounts: Self = postcard::from_bytes(record.value(ACCOUNTS)?).ok()?;
+        let message = Self::signed_message(fleet, &accounts.rows);
+        let is_authentic = accounts.signature.is_by(author, &message);
+        is_authentic.then_some(accounts)
+    }
+
+    fn signed_message(fleet: FleetId, rows: &BTreeMap<RowKey, Account>) -> Vec<u8> {
+        postcard::to_stdvec(&("accounts of late writes", fleet, rows)).expect("numbers serialise")
+    }
+}
+
 fn signed_message(fleet: FleetId, rows: &CellHashes) -> Vec<u8> {
     postcard::to_stdvec(&("claim of late writes", fleet, rows)).expect("numbers serialise")
 }
@@ -70,11 +94,15 @@ pub(crate) fn claim_own_writes<'a>(
     notes: impl Iterator<Item = &'a [u8]>,
 ) -> Result<()> {
     let stored = store.snapshot();
-    let mut rows = CellHashes::new();
+    let mut rows = BTreeMap::<RowKey, (BTreeSet<u128>, Account)>::new();
     for (key, row) in notes.filter_map(|note| decode(OVERTAKEN, note)) {
-        let own = own_writes(&stored, store.node(), &Document::decode(row)?)?;
-        if !own.is_empty() && may_have_successor(&stored, key)? {
-            rows.entry(key).or_default().extend(own);
+        let row = Document::decode(row)?;
+        let own = own_writes(&stored, store.node(), &row)?;
+        let account = Account::of(&stored, store.node(), &row)?;
+        if !(own.is_empty() && account.is_empty()) && may_have_successor(&stored, key)? {
+            let (hashes, whole) = rows.entry(key).or_default();
+            hashes.extend(own);
+            whole.extend(account);
         }
     }
     if rows.is_empty() {
@@ -87,15 +115,27 @@ pub(crate) fn claim_own_writes<'a>(
     draft.depend_on_everything();
     while !rows.is_empty() {
         let first_rows = std::iter::from_fn(|| rows.pop_first()).take(ROWS_IN_A_RECORD);
-        let rows = CellHashes::from_iter(first_rows);
+        let (rows, accounts) = first_rows
+            .map(|(key, (hashes, account))| ((key, hashes), (key, account)))
+            .unzip();
         let claim = Claim {
             author: store.node(),
             signature: store.key().sign(&signed_message(store.fleet(), &rows)),
             rows,
         };
+        let message = Accounts::signed_message(store.fleet(), &accounts);
+        let accounts = Accounts {
+            signature: store.key().sign(&message),
+            rows: accounts,
+        };
         let key = RowKey::new(CLAIMS, store.new_row_id(CLAIMS, ScopeId::GLOBAL));
-        let value = postcard::to_stdvec(&claim).expect("numbers serialise");
-        draft.insert(key, Location::GLOBAL, [(RECORD, value)])?;
+        let claim = postcard::to_stdvec(&claim).expect("numbers serialise");
+        let accounts = postcard::to_stdvec(&accounts).expect("numbers serialise");
+        draft.insert(
+            key,
+            Location::GLOBAL,
+            [(RECORD, claim), (ACCOUNTS, accounts)],
+        )?;
     }
     store.commit(draft).map(drop)
 }

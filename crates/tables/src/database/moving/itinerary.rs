@@ -1,7 +1,7 @@
 //! The lasting record of where a move has taken each closed row.
 //!
 //! The signs in the old rows are collected, and a row that is gone then looks the same whether it moved or a client deleted it.
-//! So the move also lists the rows' ids in the global scope, for `rescue.rs`. That takes a byte or two for each row, and no value.
+//! So the move also lists the rows' ids in the global scope, for `rescue.rs` and `destinations.rs`. That takes a byte or two for each row, and no value.
 //!
 //! ```text
 //! | for each table, scope and series of ids: the differences between the rows' counters |     in postcard's encoding
@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use siding_store::{
-    Cell, ColumnId, Location, RowId, RowKey, ScopeId, Snapshot, Store, TableId, WriteSet,
+    Cell, ColumnId, Location, RowId, RowKey, ScopeId, Snapshot, Store, TableId, Version, WriteSet,
 };
 use siding_values::Result;
 
@@ -91,4 +91,27 @@ pub(super) fn moves_in(record: &Cell) -> Vec<(RowKey, ScopeId)> {
         }
     }
     moves
+}
+
+/// A transaction that gave a row a new id, with the id that the row left and the scope that it went to.
+pub(super) type Move = (Version, RowKey, ScopeId);
+
+/// The recorded moves of each of `rows`, under any of its ids.
+pub(super) fn moves_of(stored: &Snapshot, rows: &[RowKey]) -> Result<BTreeMap<RowKey, Vec<Move>>> {
+    let lasting_part = |key: RowKey| (key.table, key.row.nonce_and_counter());
+    let wanted = BTreeMap::from_iter(rows.iter().map(|key| (lasting_part(*key), *key)));
+    let mut moves = BTreeMap::<_, Vec<_>>::new();
+    if wanted.is_empty() {
+        return Ok(moves);
+    }
+    for record in records(stored) {
+        let record = record?;
+        for (key, scope) in moves_in(&record) {
+            if let Some(row) = wanted.get(&lasting_part(key)) {
+                let of_row = moves.entry(*row).or_default();
+                of_row.push((record.version, key, scope));
+            }
+        }
+    }
+    Ok(moves)
 }

@@ -1,0 +1,41 @@
+"""A claim of late writes is understood between this release and the one before it."""
+import os
+
+from cases_schema_claims_twins import TABLE, TWINS, expect_alike, move_and_restore, on_both
+from rig import Skip, case
+from steps_sync import back_up, comes_to
+
+
+def claim_across_releases(f, old):
+    if "SIDING_PREVIOUS" not in os.environ:
+        raise Skip("SIDING_PREVIOUS is not set")
+    depot = f.runs(f.add("depot", start=False), os.environ["SIDING_PREVIOUS"]).start()
+    for sql in TABLE:
+        on_both(depot, sql)
+    tablet = f.runs(f.add("tablet", [depot], (1,), start=False), os.environ["SIDING_PREVIOUS"])
+    tablet.enrol()
+    on_both(depot, "UPDATE {0} SET note = 'early', n = n + 1")
+    f.settle()
+    upgraded = tablet if old == "depot" else depot
+    upgraded.stop()
+    f.runs(upgraded, f.opts.bin).start()
+    f.settle()
+    back_up(f, tablet)
+    move_and_restore(f, depot, tablet)
+    on_both(tablet, "UPDATE {0} SET note = 'late', n = n + 5 WHERE id IN (3, 6)")
+    on_both(tablet, "DELETE FROM {0} WHERE id IN (6, 9)")
+    on_both(depot, "UPDATE {0} SET note = 'later' WHERE id = 3")
+    tablet.heal()
+    for table in TWINS:
+        comes_to(f, "applied", depot, f"SELECT id, n FROM {table} WHERE id IN (3, 6, 9)", [("3", "6")], 20)
+    expect_alike(f, depot)
+
+
+@case("held", "LIMIT-12")
+def previous_releases_depot_forwards_a_claim(f):
+    claim_across_releases(f, "depot")
+
+
+@case("held", "LIMIT-12")
+def previous_releases_claim_is_forwarded(f):
+    claim_across_releases(f, "tablet")
