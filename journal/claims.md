@@ -11,6 +11,8 @@ and additions were then listed several times ([CORE-454](bugs/core-454-additions
 | The author sends the cells again, in a signed parcel | Reasoned. They would bypass sync's checks of times and rights. |
 | **The author signs the cells' hashes, and a full depot forwards the cells that it has** | Chosen (`moving/claims.rs`, `moving/forwarding.rs`). |
 
+Marks and deletes have since gone by [an account](accounts.md) instead.
+
 The cells keep their versions and edits, so two depots that forward one make the same write, and it does not matter whether the mover has meanwhile taken it to the depots' scope.
 The author's table lock, its search for commits that had raced with the merge, and its own rules for deletes are gone.
 

@@ -18,4 +18,7 @@ We had thought that this needs a release. It does not. A row from after the upgr
 
 **In 0.6.0** what is left is a stated limit ([earlier-releases.md](../earlier-releases.md)).
 
-[A second attempt at each proof](../limits-that-stand.md) took that back. `late_move_revives_a_collected_row_that_a_lone_node_of_0_1_0_gave_its_scope` reproduces the forgotten root, and is expected to fail. A mover that only lacked the first scope revived nothing.
+[A second attempt at each proof](../limits-that-stand.md) took that back. `late_move_revives_a_collected_row_that_a_lone_node_of_0_1_0_gave_its_scope` reproduces the forgotten root. A mover that only lacked the first scope revived nothing.
+
+**The rest, fixed in 0.7.0.** The collection had left a death record, in the scope where the row lived. But a depot asked only the scope of the insert and those that the late move named.
+It now asks all scopes, for an unscoped row of 0.1.0 that lacks its real root and has moved since (`store/src/gc/deaths.rs`). A record in the global scope would have spared those look-ups, but not have served the rows that are collected already.

@@ -16,3 +16,12 @@ Such a row can list too much, as `crdt/src/marks.rs` says.
 
 **Fixed in 0.6.0.** Since SYNC-321 an edit says which scope it was written in. So a moved row's reissued edit is judged by its author's head too, if it lies in that scope.
 The test of the first fix now also runs with a row that has moved, and the case passes.
+
+**The rest, in 0.7.0.** The simulation had excused any row that had moved while marks were dropped. Without that excuse there were two forms.
+
+- A node that has missed a mark moves the row, and its copy of the value has a new dot. Repair mended that already, but only while the mover stayed in reach. A full depot now erases such a copy
+  if its heads cover the edit in the scope where it was written, and it has no trace of it (`erasures_of_moved`). A tablet does not, since it may lack the scope that the copy was made from.
+- A mark comes after its row has dropped those of that age, and the value that it ends also lies in a scope that the row has left. That brought the value back for good, in seeds 21 and 981.
+  Whoever would drop such a mark now writes it anew (`marks_of_values_left_behind`). We had expected only the first form.
+
+The tests are `a_move_by_a_node_that_has_missed_a_dropped_mark_lists_only_what_was_not_replaced` and `every_lost_value_is_listed_and_no_other`.

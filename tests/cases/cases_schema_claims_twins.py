@@ -168,7 +168,7 @@ def move_and_restore(f, depot, *tablets, meanwhile=()):
     for tablet in tablets:
         tablet.cut()
     for tablet in tablets:
-        restore(f, tablet)
+        restore(tablet.fleet, tablet)
 
 
 def delete_twice(f, flags=()):

@@ -583,6 +583,8 @@ fn a_move_by_a_node_that_has_missed_a_dropped_mark_lists_only_what_was_not_repla
         if was_seen {
             fleet.sync(TABLET, DEPOT);
         }
+        // The tablet's clock is ahead.
+        fleet.pass(Duration::from_secs(10));
         fleet.commit_with(DEPOT, |it, draft| it.note(DEPOT, draft, key, b"mended"));
         fleet.pass(Duration::from_secs(60));
         fleet.commit_with(DEPOT, |it, draft| {
@@ -601,7 +603,8 @@ fn a_move_by_a_node_that_has_missed_a_dropped_mark_lists_only_what_was_not_repla
         fleet.connect(TABLET, DEPOT);
         fleet.flights_until(has_moved);
         fleet.links.clear();
-        assert_eq!(lists(&fleet, key, b"cracked"), !was_seen);
+        let row = fleet.store(DEPOT).snapshot().document(key).unwrap();
+        assert_eq!(lists(&fleet, key, b"cracked"), !was_seen, "{row:?}");
         fleet.sync(MATE, DEPOT);
         let row = fleet.store(MATE).snapshot().document(key).unwrap();
         assert_eq!(row.unshown_edits().is_empty(), was_seen, "{row:?}");
