@@ -224,6 +224,26 @@ def late_value_that_a_mate_has_corrected_is_no_lost_update(f):
     expect_alike(f, depot)
 
 
+@case("held", "SHUNT-2")
+def late_delete_ends_the_lost_values_that_it_saw_and_no_other(f):
+    """The old copy has one of the two values that lose to the depot's."""
+    depot, north, south, west = mates(f, "west")
+    for tablet in south, west:
+        tablet.cut()
+        on_both(tablet, f"UPDATE {{0}} SET note = '{tablet.name}', n = n + 1 WHERE id = 3")
+    on_both(depot, "UPDATE {0} SET note = 'depot', n = n + 2 WHERE id = 3")
+    south.heal()
+    f.sync(south, north)
+    back_up(f, north)
+    west.heal()
+    f.sync()
+    move_and_restore(f, depot, north)
+    on_both(north, "DELETE FROM {0} WHERE id = 3")
+    north.heal()
+    expect_alike(f, depot)
+    f.expect(("note", "west") in depot.rows(VIEWS["values"].format("moved")), "kept: the value that the delete never saw is not listed")
+
+
 @case("wrong", "SHUNT-3")
 def forwarded_delete_can_be_undone(f):
     depot, tablet = f.pair(*(sql.format(table) for sql in TABLE for table in TWINS))

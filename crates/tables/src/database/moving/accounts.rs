@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use siding_store::{
-    Cell, ColumnId, Document, NodeId, Result, ScopeId, Snapshot, Version, WriterId,
+    Cell, ColumnId, Document, NodeId, Result, Role, ScopeId, Snapshot, Version, WriterId,
 };
 
 /// Some successive [edits](siding_store::Edit) of one author in one column.
@@ -51,7 +51,8 @@ impl Account {
         let (mut marks, mut last_write) = (Vec::new(), 0);
         for cell in row.all_cells() {
             let is_delete = is_clients_delete(cell);
-            if cell.edit.is_none() && !is_delete {
+            // A stub's value lives on in the archive.
+            if cell.is_stub() || (cell.edit.is_none() && !is_delete) {
                 continue;
             }
             let is_own = stored.is_local_write(node, row, cell)?;
@@ -74,7 +75,10 @@ impl Account {
             .ended
             .extend(marks.into_iter().filter_map(Edits::of));
         if account.has_deleted {
+            let deletes = row.all_cells().filter(|it| is_clients_delete(it));
+            let places = Vec::from_iter(deletes.map(|it| it.place));
             let erasures = row.all_cells().filter(|it| it.erased);
+            let erasures = erasures.filter(|it| places.contains(&it.place));
             account.ended.extend(erasures.filter_map(Edits::of));
         }
         Ok(account)
@@ -84,7 +88,8 @@ impl Account {
     pub fn inferred(claimed: &[&Cell], has_late_delete: bool) -> Self {
         let has_deleted = claimed.iter().any(|it| is_clients_delete(it));
         // The marks may be those of a delete that has lost to another.
-        let counts = |cell: &&Cell| cell.is_mark() && (has_deleted || !has_late_delete);
+        let counts =
+            |cell: &&Cell| cell.role() == Some(Role::Mark) && (has_deleted || !has_late_delete);
         let marks = claimed.iter().copied().filter(counts);
         Self {
             made: Vec::new(),

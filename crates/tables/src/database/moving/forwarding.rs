@@ -139,7 +139,11 @@ fn forward(
     to: Destination,
     draft: &mut WriteSet,
 ) -> Result<()> {
-    let graves = stored.graves_under_other_ids(to.key).map_err(from_store)?;
+    let mut graves = stored.graves_under_other_ids(to.key).map_err(from_store)?;
+    // Two depots may have taken the row to different scopes. The delete of that duplicate is no late write.
+    graves.retain(|(key, grave)| {
+        grave.scope() == Some(ScopeId::GLOBAL) || !destinations::may_be_last(*key, grave)
+    });
     let (mut old, mut claimed, mut blobs) = (Vec::new(), Vec::new(), Vec::new());
     for (old_key, grave) in &graves {
         for cell in grave.proven_cells().filter(|it| is_clients_write(it)) {
@@ -245,11 +249,10 @@ impl Writes<'_> {
             }
             ended.push(cell);
             // As any delete does, it erases the winners and marks the other edits.
-            let wins = |it: &Cell| {
-                row.cell(it.column)
-                    .is_none_or(|won| won.version <= it.version)
-            };
-            if row.is_deleted() && cell.may_win() && wins(cell) {
+            let shown = row.cell(cell.column);
+            let wins = shown.is_none_or(|it| it.version <= cell.version);
+            let stays_erased = cell.erased && !cell.is_tally();
+            if row.is_deleted() && cell.may_win() && (wins || stays_erased) {
                 cells.push(cell.erasure(scope, keep));
             } else {
                 cells.extend(mark_of(cell, scope));
