@@ -237,11 +237,13 @@ def late_delete_ends_the_lost_values_that_it_saw_and_no_other(f):
     back_up(f, north)
     west.heal()
     f.sync()
-    move_and_restore(f, depot, north)
+    back_up(f, south)
+    move_and_restore(f, depot, north, south)
     on_both(north, "DELETE FROM {0} WHERE id = 3")
-    north.heal()
+    for tablet in north, south:
+        tablet.heal()
     expect_alike(f, depot)
-    f.expect(("note", "west") in depot.rows(VIEWS["values"].format("moved")), "kept: the value that the delete never saw is not listed")
+    f.expect(("note", "west") in (found := depot.rows(VIEWS["values"].format("moved"))), f"kept: only {found} are listed")
 
 
 @case("wrong", "SHUNT-3")

@@ -6,6 +6,7 @@ use siding_store::{ColumnId, Document, RowKey, ScopeId, Snapshot, Version};
 use siding_values::Result;
 
 use super::itinerary;
+use crate::derive::overtaken::FORWARDED;
 use crate::errors::from_store;
 
 pub(super) struct Destination {
@@ -48,13 +49,18 @@ pub(super) fn last_graves(
 
 /// False for an id that the row has left, and for one under which the depots only list its late writes.
 pub(super) fn may_be_last(key: RowKey, row: &Document) -> bool {
+    let is_mere_list = key.row.is_born_in(ScopeId::DEPOTS) && was_born_deleted(row);
+    !is_mere_list && !key.row.is_born_in(ScopeId::GLOBAL) && row.cell(ColumnId::SUCCESSOR).is_none()
+}
+
+/// Whether one commit may have inserted the row and deleted it. A small one gives each of those writes a position.
+fn was_born_deleted(row: &Document) -> bool {
     let place = |column| row.cell(column).map(|it| it.place);
-    let was_born_deleted = key.row.is_born_in(ScopeId::DEPOTS)
-        && !row.has_moved()
-        && place(ColumnId::LOCATION) == place(ColumnId::DELETED);
-    !was_born_deleted
-        && !key.row.is_born_in(ScopeId::GLOBAL)
-        && row.cell(ColumnId::SUCCESSOR).is_none()
+    let (Some(root), Some(delete)) = (place(ColumnId::LOCATION), place(ColumnId::DELETED)) else {
+        return false;
+    };
+    let was_forwarded = root != delete && place(FORWARDED) == Some(delete);
+    root.writer == delete.writer && root.position.abs_diff(delete.position) <= 1 && !was_forwarded
 }
 
 /// For rows that have no stored successor: each one whose last has been deleted for good and collected, with that one.
