@@ -27,4 +27,7 @@ And whichever delete has won in the old row is the one whose digests count, sign
 
 ## Runs
 
-The comparison with a table that never moved used to allow entries too many, and now allows none. RUNS
+The comparison with a table that never moved used to allow entries too many, and now allows none. Seeds 1 to 30 passed. Seed 3, which the first attempt had failed, passed 7 times of 7 on two builds.
+
+**A wrong guess.** The depots list late writes in rows that are born deleted, and those must not pass for a dead successor. We told them by their root and delete having one dot. But a small commit gives
+each write of a row its own, so claims missed the values that had been listed there. `racing_additions_count_once` failed in 9 runs of 12, and in none of 12 once neighbouring dots counted too.

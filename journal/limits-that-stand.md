@@ -61,4 +61,4 @@ Three of these are weaker than the rest.
 
 ## Stated with no proof
 
-docs/corner-cases.md has what is left of PROM-310: a node that was away for over 30 days and moves a row lists replaced values. Nobody has tried to fix it or to prove it, and nor did we.
+docs/corner-cases.md had what is left of PROM-310: a node that was away for over 30 days and moves a row lists replaced values. Nobody had tried to fix it or to prove it. [0.7.0 fixes it](bugs/prom-310-a-late-parcel-lists-a-replaced-value.md), and [the rest of LEFT-6](bugs/left-6-a-late-move-revives-a-row-of-0.1.0.md).
