@@ -18,3 +18,7 @@ with `rows/OWN-HEADS`, and lists what the other depot never got. What the trial 
 `commit_that_is_lost_with_its_head_is_listed_after_two_depots_have_mended_each_other` leaves it to the second salvage. By hand, the loss was also listed if the record was the log's last, and if `rows/OWN-HEADS` was gone.
 
 **The cost, tried once.** In the steps of that last case, the depot that made the offer was killed before its second salvage. The other still listed the loss. A second form, with the lost record as the log's last, led to no offer and so showed nothing.
+
+**That cost was already gone in 0.6.0.** A trial [became a salvage like any other](../listed-losses.md), so its list is in the very copy that it offers. Tests now lose either depot once the offer is taken:
+`lost_commit_is_listed_although_the_depot_that_made_the_offer_is_gone` and its twin on real nodes, and `a_loss_is_listed_whichever_of_two_mending_depots_is_gone` in the store.
+That one draws the commits and the damage from a seed, the end of the log among them. None found an unlisted loss, and no code changed.

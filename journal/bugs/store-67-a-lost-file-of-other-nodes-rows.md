@@ -17,4 +17,17 @@ A loss of unknown rows can be listed that is none, if the copy lacks empty place
 **Reproduced for 0.6.0**, with 9,000 overwritten writes: `unmarked_places_that_a_merge_has_left_empty_are_listed_only_until_their_writer_is_back`. No row is lost, and the entry goes at the next sync with their writer.
 A higher limit would only move it, since a compaction drops the removals. It is then [what no node can tell](../listed-losses.md).
 
-[A second attempt at each proof](../limits-that-stand.md) took that back for the limit of 8,192, which ranges would remove. `nothing_is_listed_however_many_places_a_merge_has_left_empty` is its expected failure.
+[A second attempt at each proof](../limits-that-stand.md) took that back for the limit of 8,192.
+
+**The limit went in 0.7.0.** A removal in a bucket has 20 unused bytes. A merge now writes one removal for each word of 64 places that it has touched, and those bytes name the word's empty places
+and the run of empty words before it (`EmptyPlaces` in `store/src/write/positions.rs`). So the work goes by the items that it brings, whatever a head claims.
+
+| option (the first three only reasoned about) | outcome |
+| --- | --- |
+| Ranges under keys of their own | They would outlive an item that a repair puts there and damage takes, and need clearing when a scope goes. |
+| A survey after such a merge | It scans whole lanes and syncs two files, in the main job, and a kill can come before it. |
+| One mark for the merge's whole span, judged by sequence numbers | Compactions blur those. |
+| A remark on a removal | **Chosen.** It lies among the items that it speaks of, and goes when they are compacted, as the removals did. |
+
+The tests are `nothing_is_listed_however_many_places_a_merge_has_left_empty` and `a_loss_is_listed_between_merges_that_have_left_many_places_empty`.
+A place whose removal a compaction has dropped can still be listed, as before. So can those that 0.6.0 left unmarked.

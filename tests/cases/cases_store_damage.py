@@ -377,8 +377,8 @@ def salvage_spreads_torn_transactions_unlisted(f):
     f.expect(not torn or listed(depot), f"whole: the depot shows (transaction, rows of its 50) = {torn}, and lists nothing")
 
 
-def mend_each_other_after_a_lost_record(f, has_unsynced_commit, its_region=1):
-    """The depot that makes the offer has lost a record of its log, and so its heads. Gives the other depot."""
+def damage_both_depots(f, has_unsynced_commit, its_region):
+    """The second, which will make the offer, has lost a record of its log, and so its heads. Both are stopped."""
     depot = f.add("depot")
     enrol_until(depot, lambda it: it >= "8")
     depot.run(READINGS + [insert(1, 20000)])
@@ -400,6 +400,12 @@ def mend_each_other_after_a_lost_record(f, has_unsynced_commit, its_region=1):
         lost = next(it for it in records(path) if b"only in the lost record" in path.read_bytes()[it[0]:it[1]])
     flip(path, lost[0] + 9)
     spoil_rows_and_list(depot, 10)
+    return depot, other
+
+
+def mend_each_other_after_a_lost_record(f, has_unsynced_commit, its_region=1):
+    """Gives the depot that has taken the offer."""
+    depot, other = damage_both_depots(f, has_unsynced_commit, its_region)
     for node in depot, other:
         node.start(wait=False)
     is_back = lambda: all(answer(node, "SELECT count(*), sum(length(note)) FROM readings") == [("20010", "640320")] for node in f.nodes)  # noqa: E731
@@ -425,6 +431,36 @@ def commit_that_neither_depot_can_read_is_listed_after_they_have_mended_each_oth
 
 @case("held", "STORE-170")
 def commit_that_is_lost_with_its_head_is_listed_after_two_depots_have_mended_each_other(f):
-    """The same, but no later record has a head of that commit's scope, so only the second salvage can tell of it."""
+    """The same, but no later record has a head of that commit's scope."""
     depot = mend_each_other_after_a_lost_record(f, has_unsynced_commit=True, its_region=2)
     f.expect(listed(depot), "listed-rightly: a commit is lost, and nothing is listed")
+
+
+def lose_a_depot_once_the_offer_is_taken(f):
+    """The lost commit has no head. The link is slow, and is cut before the depot that made the offer can get its own copy."""
+    depot, other = damage_both_depots(f, has_unsynced_commit=True, its_region=2)
+    other.heal(Profile(1, 20, 0))
+    for node in depot, other:
+        node.start(wait=False)
+    f.require(until(lambda: "salvaged the rows" in log(depot), 300, 0.02), "set-up: no offer was taken")
+    other.cut()
+    f.require("offers it" in log(other) and "salvaged the rows" not in log(other), "set-up: both have been mended")
+    return depot, other
+
+
+@case("held", "STORE-170")
+def lost_commit_is_listed_although_the_depot_that_made_the_offer_is_gone(f):
+    depot, other = lose_a_depot_once_the_offer_is_taken(f)
+    other.kill()
+    losers = depot.ready().rows("SELECT kind, written_by FROM siding.conflicts")
+    f.expect(losers == [("incomplete", "other")], f"listed-rightly: a commit is lost, and the depot lists {losers}")
+
+
+@case("held", "STORE-170")
+def lost_commit_is_listed_although_the_depot_that_took_the_offer_is_gone(f):
+    depot, other = lose_a_depot_once_the_offer_is_taken(f)
+    depot.kill()
+    other.kill()
+    salvage(f, other)
+    losers = other.start().rows("SELECT kind, written_by FROM siding.conflicts")
+    f.expect(losers == [("incomplete", "other")], f"listed-rightly: a commit is lost, and the depot lists {losers}")

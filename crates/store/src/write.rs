@@ -24,7 +24,7 @@ pub(crate) mod merge;
 pub(crate) mod packer;
 pub(crate) mod pipeline;
 pub(crate) mod placer;
-mod positions;
+pub(crate) mod positions;
 mod rehearsal;
 pub(crate) mod revisits;
 pub(crate) mod rewrite;

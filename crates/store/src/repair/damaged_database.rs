@@ -33,6 +33,7 @@ use crate::rocks::packed::Shape;
 use crate::rocks::table_file::{Change, Gap, Kind, TableFile};
 use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list, last_copy};
 use crate::upgrade::{Format, format_of_damaged};
+use crate::write::positions::EmptyPlaces;
 
 pub(crate) struct DamagedDatabase {
     /// In the order of their numbers.
@@ -447,6 +448,25 @@ impl DamagedDatabase {
             }
             Ok(())
         })
+    }
+
+    /// The places that merges are known to have left empty.
+    pub(crate) fn empty_places(&self) -> Result<DotSet> {
+        let shape = Shape::of(&[keys::ITEM]).expect("items are packed");
+        let mut places = DotSet::default();
+        self.scan_changes(keys::ITEM, |changes| {
+            for change in changes {
+                for (suffix, remark) in shape.remarks(&change.value) {
+                    if let Some((scope, last)) = keys::split_item(&[&change.key, suffix].concat())
+                        && let Some(empty) = EmptyPlaces::decode(last.position, remark)
+                    {
+                        empty.add_to(&mut places, (scope, last.writer));
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        Ok(places)
     }
 
     /// The buckets of a packed space that lie in a gap, and have been written out in full since whatever it held.

@@ -11,6 +11,8 @@
 //!
 //! A bucket is never read in order to be changed. Each write is a merge operand in the same
 //! format, whose entries replace or remove those with their suffixes.
+//!
+//! A removal has no value, so it has room for a *remark*. That lasts as long as the removal does, and only a salvage reads it.
 
 use siding_crdt::RowKey;
 use siding_disk::{Error, Result};
@@ -52,18 +54,17 @@ impl Shape {
         &key[..key.len().min(self.prefix_len)]
     }
 
-    /// Appends to `operand` the entry that gives `key` this value, or with none removes it.
+    /// Appends to `operand` the entry that gives `key` this value, or with none removes it. A shorter value than
+    /// those of the space removes it too, and is the remark.
     pub(crate) fn push_entry(self, operand: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>) {
         assert_eq!(key.len(), self.prefix_len + self.suffix_len);
         operand.extend_from_slice(&key[self.prefix_len..]);
-        if let Some(value) = value {
-            assert_eq!(value.len(), self.value_len);
-            operand.push(PRESENT);
-            operand.extend_from_slice(value);
-        } else {
-            operand.push(REMOVED);
-            operand.resize(operand.len() + self.value_len, 0);
-        }
+        let is_present = value.is_some_and(|value| value.len() == self.value_len);
+        let value = value.unwrap_or_default();
+        assert!(value.len() <= self.value_len);
+        operand.push(if is_present { PRESENT } else { REMOVED });
+        operand.extend_from_slice(value);
+        operand.resize(operand.len() + self.value_len - value.len(), 0);
     }
 
     /// Joins `operands`, oldest first. Removals must be kept unless the first is the whole bucket,
@@ -99,6 +100,16 @@ impl Shape {
         operand.chunks_exact(self.entry_len()).map(move |entry| {
             let (suffix, rest) = entry.split_at(self.suffix_len);
             (suffix, (rest[0] == PRESENT).then_some(&rest[1..]))
+        })
+    }
+
+    /// The suffix of each removal in `operand` that has a remark, and that remark with zeros after it.
+    pub(crate) fn remarks(self, operand: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let entries = operand.chunks_exact(self.entry_len());
+        entries.filter_map(move |entry| {
+            let (suffix, rest) = entry.split_at(self.suffix_len);
+            let has_remark = rest[0] == REMOVED && rest[1..].iter().any(|byte| *byte != 0);
+            has_remark.then_some((suffix, &rest[1..]))
         })
     }
 

@@ -1,11 +1,15 @@
-//! The positions of one lane that a change has given an item.
+//! The positions of one lane that a change has given an item, and those that it has left empty.
 //!
 //! They come in the order of their rows, and so at random. A compressed bitmap would move half of a sorted array for each.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
-use siding_crdt::Seq;
+use siding_crdt::bytes::Reader;
+use siding_crdt::{Dot, DotSet, Seq};
+
+use crate::keys::{self, Lane, Sink};
 
 const WORD_BITS: u64 = u64::BITS as u64;
 /// A word has mostly left the processor's cache by its next turn, so this many bits are set together.
@@ -58,27 +62,73 @@ fn set_bits(words: &mut HashMap<u64, u64>, positions: &[Seq]) {
     }
 }
 
-/// Those of `range` that none of `filled` has, in order. It is none at all if they are more than `most`.
-pub(crate) fn unfilled(range: RangeInclusive<Seq>, filled: &[&Positions], most: u64) -> Vec<Seq> {
-    let (mut empty, mut recent) = (Vec::new(), HashMap::default());
+/// Positions that a merge has covered and left empty: some in one word, and all in a run before that word.
+///
+/// It is stored as the [remark](crate::rocks::packed) on the removal of the last of them, and shows a salvage that none has lost an item.
+///
+/// ```text
+/// | where the run begins: 8 | the word's bits: 8 |
+/// ```
+pub(crate) struct EmptyPlaces {
+    run_start: Seq,
+    word_start: Seq,
+    bits: u64,
+}
+
+impl EmptyPlaces {
+    pub(crate) fn write(&self, (scope, writer): Lane, sink: &mut impl Sink) {
+        let last = Dot::new(writer, self.word_start + u64::from(self.bits.ilog2()));
+        let remark = [self.run_start, self.bits].map(u64::to_be_bytes);
+        sink.put(&keys::item(scope, last), remark.as_flattened());
+    }
+
+    /// Reads the `remark` at the position `last`.
+    pub(crate) fn decode(last: Seq, remark: &[u8]) -> Option<Self> {
+        let mut reader = Reader(remark);
+        Some(Self {
+            run_start: reader.u64()?,
+            word_start: last - last % WORD_BITS,
+            bits: reader.u64()?,
+        })
+    }
+
+    pub(crate) fn add_to(&self, places: &mut DotSet, lane @ (scope, writer): Lane) {
+        let [from, to] = [self.run_start, self.word_start].map(|it| it.saturating_sub(1));
+        places.insert_range(lane, from, to);
+        for bit in (0..WORD_BITS).filter(|bit| self.bits >> bit & 1 == 1) {
+            places.insert(scope, Dot::new(writer, self.word_start + bit));
+        }
+    }
+}
+
+/// Those of `range` that none of `filled` has. A peer can claim any range, so the work goes by the words that are filled.
+pub(crate) fn unfilled(range: RangeInclusive<Seq>, filled: &[&Positions]) -> Vec<EmptyPlaces> {
+    let (start, end) = range.into_inner();
+    let indexes = start / WORD_BITS..=end / WORD_BITS;
+    let mut recent = HashMap::default();
     for positions in filled {
         set_bits(&mut recent, &positions.recent);
     }
-    // However long the range is, each word is stored or brings `most` nearer.
-    for index in range.start() / WORD_BITS..=range.end() / WORD_BITS {
-        let words = filled.iter().filter_map(|it| it.words.get(&index));
-        let words = words.chain(recent.get(&index));
-        let mut gaps = !words.fold(0, |all, word| all | word);
-        while gaps != 0 {
-            let position = index * WORD_BITS + u64::from(gaps.trailing_zeros());
-            if range.contains(&position) {
-                empty.push(position);
-            }
-            gaps &= gaps - 1;
+    let mut words = BTreeMap::from([(*indexes.end(), 0)]);
+    for (&index, word) in filled.iter().flat_map(|it| &it.words).chain(&recent) {
+        *words.entry(index).or_default() |= word;
+        // A run that leads up to a full word needs an empty place to be stored at.
+        words.entry(index.saturating_sub(1)).or_default();
+    }
+    let (mut empty, mut run_start) = (Vec::new(), start);
+    for (index, word) in words.range(indexes) {
+        let word_start = index * WORD_BITS;
+        let from_start = u64::MAX << start.saturating_sub(word_start);
+        let until_end = u64::MAX >> (word_start + (WORD_BITS - 1)).saturating_sub(end);
+        let bits = !word & from_start & until_end;
+        if bits != 0 {
+            empty.push(EmptyPlaces {
+                run_start,
+                word_start,
+                bits,
+            });
         }
-        if empty.len() as u64 > most {
-            return Vec::new();
-        }
+        run_start = word_start.saturating_add(WORD_BITS);
     }
     empty
 }
@@ -87,14 +137,49 @@ pub(crate) fn unfilled(range: RangeInclusive<Seq>, filled: &[&Positions], most: 
 mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
+    use siding_crdt::{ScopeId, WriterId};
 
     use super::*;
+
+    const LANE: Lane = (ScopeId::GLOBAL, WriterId(1));
+
+    /// The places that a salvage would read.
+    #[derive(Default)]
+    struct ReadBack(DotSet);
+
+    impl Sink for ReadBack {
+        fn put(&mut self, key: &[u8], remark: &[u8]) {
+            let (scope, last) = keys::split_item(key).unwrap();
+            let empty = EmptyPlaces::decode(last.position, remark).unwrap();
+            empty.add_to(&mut self.0, LANE);
+            assert!(self.0.contains(scope, last), "an item is removed");
+        }
+
+        fn delete(&mut self, _: &[u8]) {
+            unreachable!("each removal has a remark")
+        }
+    }
+
+    fn read_back(empty: &[EmptyPlaces]) -> DotSet {
+        let mut read = ReadBack::default();
+        empty.iter().for_each(|it| it.write(LANE, &mut read));
+        read.0
+    }
+
+    fn runs() -> impl Strategy<Value = Vec<Seq>> {
+        let runs = vec((0..1500u64, prop_oneof![0..3u64, 0..200u64]), 0..5);
+        runs.prop_map(|runs| {
+            runs.into_iter()
+                .flat_map(|(at, len)| at..at + len)
+                .collect()
+        })
+    }
 
     proptest! {
         #[test]
         fn the_unfilled_positions_are_those_that_no_part_has(
-            parts in [vec(0..200u64, 0..300), vec(0..200u64, 0..300), vec(0..200u64, 0..300)],
-            (start, len, most) in (0..200u64, 0..100u64, 0..40u64),
+            parts in [runs(), runs(), runs()],
+            (start, len) in (1..700u64, 0..1000u64),
         ) {
             let [mut one, absorbed, other] = parts.each_ref().map(|part| {
                 let mut positions = Positions::default();
@@ -105,16 +190,16 @@ mod tests {
             prop_assert_eq!(one.first(), parts[..2].concat().into_iter().min());
 
             let (range, all) = (start..=start + len, parts.concat());
-            let mut expected = Vec::from_iter(range.clone().filter(|it| !all.contains(it)));
-            if expected.len() as u64 > most {
-                expected.clear();
-            }
-            prop_assert_eq!(unfilled(range, &[&one, &other], most), expected);
+            let expected = Vec::from_iter(range.clone().filter(|it| !all.contains(it)));
+            let found = read_back(&unfilled(range, &[&one, &other]));
+            prop_assert_eq!(Vec::from_iter(found.each().map(|(_, it)| it.position)), expected);
         }
     }
 
     #[test]
-    fn a_head_that_claims_every_position_costs_no_more_than_the_limit() {
-        assert!(unfilled(1..=Seq::MAX, &[], 8192).is_empty());
+    fn a_head_that_claims_every_position_costs_one_remark() {
+        let empty = unfilled(1..=Seq::MAX, &[]);
+        assert_eq!(empty.len(), 1);
+        assert!(read_back(&empty).contains_range(LANE, 0, Seq::MAX));
     }
 }
