@@ -64,9 +64,13 @@ No other had a violation. One more run of 0.5.0, with a limit of 0, served only 
 
 ## FAULT-1: seed 6110 left two lost photographs unlisted
 
-This is open. The clone committed two attachments 0.4 and 0.7 s before its folder was emptied. Their rows arrived and their bytes did not, which is allowed. But no node listed them as `incomplete`.
+The test lacked a step. The clone committed two attachments 0.4 and 0.7 s before its folder was emptied. Their rows arrived and their bytes did not, which is allowed. But no node listed them as `incomplete`.
 
 The clone ran under a key of `tablet-0`, which had since joined again with another. The name was shown as shared, and neither key was revoked. The manual promises the entry only once the tablet is revoked.
-The run does that for such a key (`revoke_abandoned_key`), but only when it awaits collection, which multiples of 5 do not. So the test probably lacks a step, and CI's seed 30 lacks it too.
+The run does that for such a key (`revoke_abandoned_key`), but only when it awaits collection, which multiples of 5 do not. CI's seed 30 lacked it too.
 
-That is not confirmed. On a copy of the first depot, with no peer in reach, revoking either key listed nothing more within 8 s. The next step is to do the same with the whole fleet running.
+At first that was not confirmed: on a copy of the first depot, revoking either key listed nothing more within 8 s. But a depot first asks the others, and none was in reach.
+We then started copies of all four full nodes together, with 0.6.0. They listed three photographs. Within 10 s of revoking the abandoned key, the three that we asked listed the other two as well.
+
+Until then its node may only be offline, so no node could list them. Every run now revokes that key, and no check has changed. `cases_photos_lost_clones.py` has the same on real nodes,
+and the form in which the tablet keeps the key and says itself that it lacks the file.

@@ -202,8 +202,8 @@ impl Clients {
                 .for_each(|thread| thread.join().expect("a client panicked"));
             clients.on_every_node(|node| clients.write_at_last(node, limit));
             clients.converge(limit);
+            clients.revoke_abandoned_key();
             if awaits_collection {
-                clients.revoke_abandoned_key();
                 clients.on_every_node(|node| clients.await_collection(node, limit));
             }
             clients.on_every_node(|node| clients.await_attachments(node, limit));
@@ -245,7 +245,8 @@ impl Clients {
 
     /// The cloned tablet's first key can run beside its second, and then be lost with the clone's
     /// folder. The clone joins again under another name, so only an operator knows that the key will
-    /// never answer. Any other former key must be passed over without help.
+    /// never answer. Until then its tombstones are kept, and its attachments are awaited. Any other
+    /// former key must be passed over without help.
     fn revoke_abandoned_key(&self) {
         let Some(key) = self.cloned_key.get() else {
             return;
