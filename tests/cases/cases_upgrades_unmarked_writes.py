@@ -2,7 +2,7 @@
 from cases_undo_concurrent_work import STOCK, UNDO
 from cases_upgrades_names import NEEDS_BINARY, old_depot
 from cases_upgrades_unrecorded import old_depots_apart, upgrade
-from rig import by_hand, case, expected_failure
+from rig import by_hand, case
 from steps_policies import entries
 from steps_privacy import DEFECTS, expect_not_in_folder
 
@@ -29,14 +29,6 @@ def undo_misses_no_addition_that_a_set_of_0_4_0_had_not_seen(f):
 RIVALS = [[f"UPDATE defects SET note = '{note}'"] for note in ("cracked", "sound")]
 
 
-def upgrade_and_meet(f):
-    depot, south = old_depots_apart(f, DEFECTS, *RIVALS)
-    upgrade(f)
-    south.heal()
-    f.settle()
-    return depot
-
-
 @by_hand("it needs OLD_BINARY to be that of 0.3.0")
 @case("held", "LEFT-4")
 def value_that_lost_under_0_3_0_is_not_listed(f):
@@ -44,26 +36,6 @@ def value_that_lost_under_0_3_0_is_not_listed(f):
     meet_and_upgrade(f, DEFECTS, *RIVALS)
     for node in f.nodes:
         f.expect((node.one("SELECT note FROM defects"), entries(node)) == ("sound", "[]"), f"later-wins: {node.rows('TABLE defects')} and {entries(node)}")
-
-
-@by_hand("it needs OLD_BINARY to be that of 0.3.0")
-@expected_failure
-@case("loss", "LEFT-4")
-def losing_value_that_0_3_0_wrote_is_listed(f):
-    """When the two meet, each one's heads show that it has never had the other's write."""
-    depot = upgrade_and_meet(f)
-    found = f"{depot.rows('TABLE defects')} and {entries(depot)}"
-    f.expect("cracked" in found and "sound" in found, f"kept-or-listed: the rows and the lists have {found}")
-
-
-@by_hand("it needs OLD_BINARY to be that of 0.3.0")
-@case("held", "LEFT-4")
-def losing_value_that_0_3_0_wrote_is_only_in_the_history_of_a_depot_that_had_it(f):
-    depot = upgrade_and_meet(f)
-    for node in f.nodes:
-        f.expect((node.one("SELECT note FROM defects"), entries(node)) == ("sound", "[]"), f"later-wins: {node.rows('TABLE defects')} and {entries(node)}")
-    replaced = depot.rows("SELECT old_data->>'note', written_by FROM siding.history WHERE operation = 'update'")
-    f.expect(replaced == [("cracked", "south")], f"in-the-history: {replaced}")
 
 
 @by_hand(NEEDS_BINARY)

@@ -15,6 +15,7 @@ use crate::input::changes::Changes;
 use crate::input::overlap::Extent;
 use crate::input::row_ids::RowIds;
 use crate::input::terms::LocalWrites;
+use crate::input::unmarked::{UnmarkedColumns, Witness};
 use crate::keys;
 use crate::rocks::deferred_compaction::Burst;
 
@@ -28,6 +29,7 @@ pub struct Batch {
     /// Of its items. Whole rows are only ever from one store.
     pub(crate) extent: Extent,
     pub(crate) references: References,
+    pub(crate) unmarked: UnmarkedColumns,
     pub(crate) clock: Arc<dyn Fn() -> u64 + Send + Sync>,
     pub(crate) burst: Arc<Burst>,
     pub(crate) row_ids: Arc<Mutex<RowIds>>,
@@ -59,6 +61,7 @@ impl Batch {
                 return Err(Error::Malformed("a row has no readable location"));
             }
         }
+        self.unmarked.note(key.table, &cells);
         self.scopes.insert(scope);
         self.extent.add(scope, place);
         self.add_change(key, Document::from_cells(cells))
@@ -148,6 +151,8 @@ pub struct Publication {
     /// Whether it is to fail rather than leave a table [in doubt](crate::Snapshot::tables_in_doubt). The caller has found that it would
     /// not, but a client may move a row meanwhile.
     pub must_bring_no_doubt: bool,
+    /// What is known of the heads of the batches' senders.
+    pub witnesses: Vec<Witness>,
     /// Whether its heads are this node's own, and new. Like a commit, it is then refused in a hidden scope.
     pub(crate) is_reissue: bool,
     pub(crate) local: LocalWrites,

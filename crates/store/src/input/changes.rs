@@ -195,6 +195,12 @@ impl Chunk {
         Ok(keys)
     }
 
+    /// Each change by itself, so a row may come several times.
+    pub(crate) fn unjoined(&self) -> impl Iterator<Item = Result<(RowKey, Document)>> {
+        self.entries()
+            .map(|(key, record)| Ok((row_key(key)?, Document::decode(record.unwrap_or_default())?)))
+    }
+
     /// One document for each row: the join of all that the chunk has for it. Each is decoded when its turn comes.
     pub(crate) fn rows(&self) -> impl Iterator<Item = Result<(RowKey, Document)>> {
         let rows = self.rows_with_records();

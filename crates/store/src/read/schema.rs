@@ -44,6 +44,11 @@ pub trait Schema: Any + Send + Sync {
         Some(Vec::new())
     }
 
+    /// Whether today's updates of this cell are kept if they lose.
+    fn keeps_losing_updates(&self, _table: TableId, _column: ColumnId) -> bool {
+        false
+    }
+
     /// A number by which deleted rows of `table` must be put back in order, if their order matters.
     fn seniority(&self, _table: TableId, _row: &Document) -> Option<u64> {
         None

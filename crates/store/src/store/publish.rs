@@ -68,6 +68,7 @@ impl Store {
             scopes: BTreeSet::new(),
             extent: Extent::default(),
             references: References::default(),
+            unmarked: Default::default(),
             clock: self.shared.options.clock.clone(),
             burst: self.shared.deferred_compaction.burst(),
             row_ids: self.row_ids.clone(),
@@ -79,6 +80,7 @@ impl Store {
     /// It takes no row lock, and a small publication does not wait for a large one, unless the rows that it
     /// touches here turn out to be many or huge.
     pub fn publish(&self, mut publication: Publication) -> Result<()> {
+        let meeting = self.first_meetings.begin(self, &mut publication)?;
         let began = Instant::now();
         let first_note = self.next_note_number();
         let _running = self.running_merges.enter(began, self.snapshot().sequence());
@@ -98,6 +100,9 @@ impl Store {
         }
         upkeep.finish(&merged);
         merged?;
+        if let Some(meeting) = meeting {
+            meeting.finish(self.snapshot().sequence());
+        }
 
         if returns_own_writes {
             self.own_merges.fetch_add(1, Ordering::AcqRel);

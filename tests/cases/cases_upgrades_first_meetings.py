@@ -1,0 +1,148 @@
+"""Updates of 0.3.0 that meet their rivals only after the upgrade. OLD_BINARY must be that release's."""
+import random
+
+from cases_upgrades_names import old_depot
+from cases_upgrades_unmarked_writes import RIVALS
+from cases_upgrades_unrecorded import old_depots_apart, old_node, upgrade
+from rig import Profile, by_hand, case, expected_failure, until
+from steps_privacy import DEFECTS
+
+NEEDS_0_3 = "it needs OLD_BINARY to be that of 0.3.0"
+LOST = "SELECT row_data->>'note', written_by FROM siding.lost_updates ORDER BY 1"
+
+
+def expect_everywhere(f, shown, lost):
+    f.settle()
+    for node in f.nodes:
+        found = node.one("SELECT note FROM defects"), node.rows(LOST)
+        f.expect(found == (shown, lost), f"kept-or-listed: {node.name} has {str(found)[:200]}")
+
+
+@by_hand(NEEDS_0_3)
+@case("loss", "LEFT-4")
+def losing_value_that_0_3_0_wrote_is_listed(f):
+    """When the two meet, each one's heads show that it has never had the other's write. The entry is then like any other."""
+    depot, south = old_depots_apart(f, DEFECTS, *RIVALS)
+    upgrade(f)
+    south.heal()
+    expect_everywhere(f, "sound", [("cracked", "depot")])
+    depot.rows("SELECT siding.dismiss_update(row_id) FROM siding.lost_updates")
+    expect_everywhere(f, "sound", [])
+
+
+@by_hand(NEEDS_0_3)
+@case("loss", "LEFT-4")
+def large_value_that_0_3_0_wrote_is_listed_if_it_loses_to_a_later_release(f):
+    large = "crack " * 20_000
+    depot, south = old_depots_apart(f, DEFECTS, [], [f"UPDATE defects SET note = '{large}'"])
+    upgrade(f)
+    depot.rows("UPDATE defects SET note = 'sound'")
+    south.heal()
+    expect_everywhere(f, "sound", [(large, "south")])
+
+
+@by_hand(NEEDS_0_3)
+@case("loss", "LEFT-4")
+def value_that_0_3_0_wrote_is_listed_if_the_winner_has_moved_its_row(f):
+    _, south = old_depots_apart(f, DEFECTS, RIVALS[0], ["UPDATE defects SET note = 'sound', region = 1"])
+    upgrade(f)
+    south.heal()
+    expect_everywhere(f, "sound", [("cracked", "depot")])
+
+
+@by_hand(NEEDS_0_3)
+@case("held", "LEFT-4")
+def value_that_0_3_0_wrote_in_a_quiet_column_is_not_listed(f):
+    depot, south = old_depots_apart(f, DEFECTS, *RIVALS)
+    upgrade(f)
+    depot.rows("SELECT siding.set_merge('defects', 'note', 'quiet')")
+    south.heal()
+    expect_everywhere(f, "sound", [])
+
+
+def update_behind_a_backlog(f):
+    """The depot's old update is far from the start of its backlog, which takes minutes. The tablet is upgraded and cut off."""
+    depot = old_depot(f)
+    depot.run(["CREATE TABLE ballast (filler text)", *DEFECTS])
+    tablet = old_node(f, "tablet", [depot], (2,))
+    f.settle()
+    tablet.cut()
+    depot.run(["INSERT INTO ballast SELECT md5(n::text) FROM generate_series(1, 100000) n", *RIVALS[0]])
+    return depot, tablet
+
+
+@by_hand(NEEDS_0_3)
+@case("loss", "LEFT-4")
+def value_that_0_3_0_wrote_is_listed_if_it_is_beaten_before_it_could_be_sent(f):
+    """The link breaks once the winner has come, so only the depot can tell. The winner is today's, and has no mark for an old value."""
+    depot, tablet = update_behind_a_backlog(f)
+    upgrade(f)
+    tablet.run(RIVALS[1])
+    tablet.heal(Profile(0.2, 20, 0))
+    f.require(until(lambda: depot.one("SELECT note FROM defects") == "sound", 60), "set-up: the winner did not come")
+    tablet.kill()
+    f.expect(depot.rows(LOST) == [("cracked", "depot")], f"kept-or-listed: {depot.rows(LOST)}")
+    tablet.heal(Profile(1000, 1, 0))
+    tablet.start()
+    expect_everywhere(f, "sound", [("cracked", "depot")])
+
+
+@by_hand(NEEDS_0_3)
+@expected_failure
+@case("loss", "LEFT-4")
+def value_that_0_3_0_wrote_is_listed_if_a_later_batch_beats_it_before_it_could_be_sent(f):
+    """The same, but the winner is written while the backlog is on its way. Only a round's first batch tells what its sender lacks."""
+    depot, tablet = update_behind_a_backlog(f)
+    upgrade(f)
+    tablet.rows("INSERT INTO ballast VALUES ('first')")
+    tablet.heal(Profile(0.2, 20, 0))
+    f.require(until(lambda: depot.rows("SELECT FROM ballast WHERE filler = 'first'"), 60), "set-up: the first batch did not come")
+    tablet.run(RIVALS[1])
+    f.require(until(lambda: depot.one("SELECT note FROM defects") == "sound", 60), "set-up: the winner did not come")
+    tablet.kill()
+    # Or a resumed batch or a step would bring the old value after all. With a new scope, the backlog goes in one piece.
+    depot.stop(), depot.start()
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '2'])")
+    tablet.heal(Profile(1000, 1, 0))
+    tablet.start()
+    expect_everywhere(f, "sound", [("cracked", "depot")])
+
+
+@by_hand(NEEDS_0_3)
+@case("loss", "LEFT-4")
+def exactly_the_unseen_updates_of_0_3_0_are_listed_in_a_random_fleet(f):
+    """Four nodes update rows that all of them had, and some of those again. The tablets come back at once, or one by one."""
+    chance = random.Random(f.opts.seed)
+    depot = old_depot(f)
+    depot.run(["CREATE TABLE defects (id int PRIMARY KEY, note text)", "INSERT INTO defects SELECT generate_series(1, 200), 'new'"])
+    tablets = [old_node(f, f"tablet-{n}", [depot], (1,)) for n in range(3)]
+    last = {}
+
+    def update(node, stage):
+        for row in chance.sample(range(1, 201), chance.randrange(20, 100)):
+            last.setdefault(row, {})[node.name] = note = f"{node.name} {stage} {row}"
+            node.rows("UPDATE defects SET note = %s WHERE id = %s", [note, row])
+
+    for node in f.nodes:
+        f.settle()
+        update(node, "seen")
+    f.settle()
+    last.clear()
+    for tablet in tablets:
+        tablet.cut()
+    for stage in "first", "second":
+        for node in chance.sample(f.nodes, 4):
+            update(node, stage)
+    upgrade(f)
+    for node in chance.sample(f.nodes, chance.randrange(3)):
+        update(node, "upgraded")
+    for tablet in chance.sample(tablets, 3):
+        tablet.heal()
+        if chance.random() < 0.3:
+            tablet.sync()
+    f.settle()
+    for node in f.nodes:
+        unshown = {note for notes in last.values() for note in notes.values()} - {note for note, in node.rows("SELECT note FROM defects")}
+        listed = {note for note, _ in node.rows(LOST)}
+        f.expect(unshown <= listed, f"kept-or-listed: {node.name} lacks {sorted(unshown - listed)}")
+        f.expect(listed <= unshown, f"listed-rightly: {node.name} has {sorted(listed - unshown)}")
