@@ -46,7 +46,7 @@ class BackupJob:
             return self.count
 
     def back_up(self, node):
-        command = [node.fleet.opts.bin, "backup", "--data", str(node.dir), f"{node.dir}.latest"]
+        command = [node.binary, "backup", "--data", str(node.dir), f"{node.dir}.latest"]
         try:
             is_done = subprocess.run(command, capture_output=True, timeout=self.fleet.patience).returncode == 0
         except subprocess.TimeoutExpired:

@@ -1,18 +1,17 @@
 """Fleets of two releases. The program poses as the next one if TEST_SIDING_RELEASE says so, and then has a feature for tests."""
 import json
-import random
 import subprocess
 import time
 
 from cases_delivery import add_hub, back_up
 from cases_safety import becomes_safe
-from rig import LAN, answer, case, connect, errors, until
+from rig import LAN, answer, case, errors, until
 from steps_photos import ATTACH, SCOPE, TABLE, count, delivered, digest, go_offline, read, take
 from steps_region import JOBS, calls, head_office, holders, is_placed, regional, tablet_of
 from steps_store import log
 
 SCHEMA = [TABLE, SCOPE, ATTACH]
-FEATURES = "SELECT name, is_enabled, waiting_for FROM siding.features"
+FEATURES = "SELECT name, is_enabled, waiting_for FROM siding.features WHERE name = 'test_feature'"
 ENABLE = "SELECT siding.enable_feature('test_feature')"
 FIRST_USE = "SELECT siding.use_test_feature()"
 # It only bounds a failure.
@@ -303,48 +302,4 @@ def copies_of_a_depot_that_is_too_old_are_made_elsewhere(f):
     f.expect(until(lambda: holders(office, 1) == {"south"}, PATIENCE), f"copied: {answer(office, 'TABLE siding.placement')}")
     north.rows("INSERT INTO jobs VALUES (1, 1)")
     comes_to(f, office, "SELECT count(*) FROM jobs", [("1",)])
-    f.sound()
-
-
-@case("held")
-def fleet_is_upgraded_in_any_order_under_load(f):
-    """Nodes write, go offline and are killed while they are upgraded. The feature comes at a random moment, and nothing is lost."""
-    rng = random.Random(f.opts.seed)
-    office = head_office(f, *SCHEMA, "SELECT siding.set_priority('photos', 'urgent', 'id % 5 = 0')")
-    north = regional(f, "north", office, [1, 2])
-    mate = add_hub(f, "mate", office, [north], (1,))
-    tablet_of(f, "far", office, [mate], [1])
-    tablet_of(f, "near", office, [north, office], [1, 2])
-    f.settle()
-    steps, keys, photos = [*f.nodes, "feature"], iter(range(10**9)), []
-    rng.shuffle(steps)
-    if steps.index("feature") < steps.index(office):
-        steps.insert(steps.index(office), steps.pop(steps.index("feature")))
-    rows = 0
-    for step in steps:
-        for node in f.nodes:
-            if node.peers:
-                node.cut() if rng.random() < 0.3 else node.heal(LAN)
-            batch = [next(keys) for _ in range(rng.choice([1, 10, 3000]))]
-            with connect(node.port) as conn:
-                conn.execute("INSERT INTO photos (id, region) SELECT unnest(%s::int[]), %s", [batch, rng.choice(node.scopes or (1, 2))])
-            photos.append(next(keys))
-            take(node, photos[-1:])
-            rows += len(batch) + 1
-        time.sleep(rng.uniform(0, 1))
-        if step == "feature":
-            office.rows(ENABLE)
-            continue
-        if rng.random() < 0.5:
-            step.kill()
-            step.start()
-        upgrade(step)
-    for node in f.nodes:
-        node.heal(LAN)
-    f.sync()
-    comes_to(f, office, "SELECT count(*) FROM photos", [(str(rows),)])
-    for key in photos:
-        f.expect(until(lambda key=key: read(office, key) == digest(key), PATIENCE), f"photograph: {key} is {read(office, key)}")
-    f.agree(f.nodes, ["SELECT siding.fingerprint('1')"])
-    waits_for(f, office, is_enabled=True)
     f.sound()

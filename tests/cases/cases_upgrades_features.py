@@ -175,3 +175,13 @@ def folders_of_0_5_0(f):
 @case("held")
 def backups_and_seeds_of_0_5_0(f):
     come_from_backups(f, "0.5.0")
+
+
+@case("held")
+def folders_of_0_6_0(f):
+    check(f, Saved(f, "0.6.0", lay_out=lay_out))
+
+
+@case("held")
+def backups_and_seeds_of_0_6_0(f):
+    come_from_backups(f, "0.6.0")

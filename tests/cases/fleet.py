@@ -20,6 +20,14 @@ PORTS = range(16384, 32000)
 now = time.monotonic
 
 
+def previous_binary():
+    """The program of the release that this one syncs with. crates/fleet/src/release.rs finds it in the same way."""
+    path = Path(os.environ.get("SIDING_PREVIOUS") or Path(__file__).parents[2] / "target/releases/previous")
+    if not path.exists():
+        raise RuntimeError(f"there is no {path}; run `scripts/releases previous`, or set SIDING_PREVIOUS")
+    return str(path.resolve())
+
+
 class Report:
     def __init__(self):
         self.checks, self.failed, self.figures = 0, [], {}
@@ -81,7 +89,19 @@ class Node:
         self.dir, self.port, self.sync_port = fleet.dir / name, free_port(), None if scopes else free_port()
         self.links = {p.name: Link(fleet.emu, p.sync_port, LAN) for p in peers}
         self.proc = self.invite = None
+        self.is_previous = fleet.adds_previous
         BackupJob.by_port[self.port] = self
+
+    @property
+    def binary(self):
+        return previous_binary() if self.is_previous else self.fleet.opts.bin
+
+    def upgrade(self, wait=True):
+        """Starts the node with today's program. One that is running is stopped first."""
+        if self.proc and self.proc.returncode is None:
+            self.stop()
+        self.is_previous = False
+        return self.start(wait)
 
     def enrol(self, wait=True):
         """Start on an empty folder, with a fresh invite."""
@@ -93,7 +113,7 @@ class Node:
         return self.start(wait)
 
     def start(self, wait=True):
-        cmd = [self.fleet.opts.bin, "serve", "--data", self.dir, "--name", self.name, "--listen", f"127.0.0.1:{self.port}", *self.flags]
+        cmd = [self.binary, "serve", "--data", self.dir, "--name", self.name, "--listen", f"127.0.0.1:{self.port}", *self.flags]
         cmd += ["--sync-listen", f"127.0.0.1:{self.sync_port}"] if self.sync_port else []
         cmd += ["--join", self.invite] if self.invite else []
         cmd += ["--cache-mb", self.fleet.opts.tablet_cache_mb] if self.scopes else []
@@ -115,7 +135,7 @@ class Node:
             self.refusal = e
 
     def skip_absent_peers(self):
-        subprocess.run([self.fleet.opts.bin, "skip-absent-peers", "--data", self.dir], check=True)
+        subprocess.run([self.binary, "skip-absent-peers", "--data", self.dir], check=True)
 
     def ready(self):
         """Waits for a login. Like an operator, it lets the node go on without peers that the case keeps away, or if it has none.
@@ -188,6 +208,8 @@ class Node:
 class Fleet:
     def __init__(self, opts, report):
         self.opts, self.report, self.nodes = opts, report, []
+        # Whether new nodes run the previous release. It cannot join a fleet that today's has founded, which has today's features.
+        self.adds_previous = False
         self.patience = 60 + 1800 * opts.scale * opts.size
 
     def __enter__(self):
@@ -196,9 +218,15 @@ class Fleet:
         self.backup_job = BackupJob(self)
         return self
 
-    def add(self, name, peers=(), scopes=None, flags=(), start=True, wait=True):
+    def add(self, name, peers=(), scopes=None, flags=(), start=True, wait=True, previous=None):
         self.nodes.append(node := Node(self, name, peers, scopes, flags))
+        node.is_previous = self.adds_previous if previous is None else previous
         return node.enrol(wait) if start else node
+
+    def command(self, *words):
+        """A command line of `siding`. If it names a node's folder, it takes that node's release."""
+        words = list(map(str, words))
+        return [next((previous_binary() for n in self.nodes if n.is_previous and str(n.dir) in words), self.opts.bin), *words]
 
     def has_absentees(self):
         is_cut = any(getattr(link, "is_cut", False) for node in self.nodes for link in list(node.links.values()))

@@ -79,7 +79,7 @@ def flip_a_bit(path):
 
 
 def siding(f, *words):
-    return subprocess.run([f.opts.bin, *map(str, words)], capture_output=True, text=True)
+    return subprocess.run(f.command(*words), capture_output=True, text=True)
 
 
 def back_up(f, node, *options):

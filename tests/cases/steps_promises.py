@@ -11,7 +11,7 @@ QUICK_COLLECTION = ["--collect-every-ms", "100"]
 
 
 def siding(f, *words):
-    subprocess.run([f.opts.bin, *map(str, words)], check=True, capture_output=True)
+    subprocess.run(f.command(*words), check=True, capture_output=True)
 
 
 def scope_taken_while_away(f, moves):

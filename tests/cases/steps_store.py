@@ -61,7 +61,7 @@ def flip(path, at, bit=1):
 
 
 def salvage(f, node):
-    done = subprocess.run([f.opts.bin, "salvage", "--data", node.dir], capture_output=True, text=True)
+    done = subprocess.run(f.command("salvage", "--data", node.dir), capture_output=True, text=True)
     f.note("siding salvage:", done.stdout.splitlines()[:1], done.stderr.splitlines()[-1:])
     return done
 

@@ -16,7 +16,7 @@ CONTROL = bool(os.environ.get("CONTROL"))
 
 
 def siding(f, *words):
-    subprocess.run([f.opts.bin, *map(str, words)], check=True, capture_output=True)
+    subprocess.run(f.command(*words), check=True, capture_output=True)
 
 
 def founder(f, *statements, name="depot", flags=()):

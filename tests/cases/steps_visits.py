@@ -9,4 +9,4 @@ def load(first, last, site="1"):
 
 
 def status(f, node):
-    return subprocess.run([f.opts.bin, "status", "--data", node.dir], capture_output=True, text=True).stdout
+    return subprocess.run(f.command("status", "--data", node.dir), capture_output=True, text=True).stdout

@@ -30,6 +30,7 @@ mod port;
 mod postgresql;
 mod process;
 mod proxy;
+mod release;
 mod small_disk;
 mod throttle;
 mod virtual_machine;

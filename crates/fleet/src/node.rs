@@ -17,6 +17,7 @@ use tempfile::TempDir;
 use crate::namespace::{Forwarder, Host};
 use crate::port::Port;
 use crate::process::{Process, Usage, tethered, wait_until};
+use crate::release;
 
 /// The password of the login `siding` on every launched node. Their SQL ports are on loopback only.
 pub const PASSWORD: &str = "siding";
@@ -24,7 +25,7 @@ pub const PASSWORD: &str = "siding";
 /// How long a node gets to start, stop or sync unless the caller says otherwise. It only bounds a failure.
 const PATIENCE: Duration = Duration::from_secs(120);
 
-/// A folder of nodes that run the same binary. Node `x` keeps its data in `x/` and its log in `x.log`.
+/// A folder of nodes. Node `x` keeps its data in `x/` and its log in `x.log`.
 #[derive(Clone)]
 pub struct Fleet {
     binary: PathBuf,
@@ -66,7 +67,7 @@ impl Fleet {
         &self.folder
     }
 
-    /// The program that its nodes run.
+    /// The program that its nodes run, unless they are of the [previous release](NodeBuilder::previous_release).
     pub fn binary(&self) -> &Path {
         &self.binary
     }
@@ -75,6 +76,7 @@ impl Fleet {
     pub fn node(&self, name: &str) -> NodeBuilder {
         NodeBuilder {
             fleet: self.clone(),
+            binary: self.binary.clone(),
             name: name.into(),
             data: self.folder.join(name),
             listens: true,
@@ -95,6 +97,7 @@ impl Fleet {
 #[derive(Clone)]
 pub struct NodeBuilder {
     fleet: Fleet,
+    binary: PathBuf,
     name: String,
     data: PathBuf,
     listens: bool,
@@ -110,6 +113,19 @@ pub struct NodeBuilder {
 }
 
 impl NodeBuilder {
+    /// Runs the previous release, until it is [upgraded](Node::upgrade). That release cannot join a fleet
+    /// that today's has founded, which has today's features.
+    pub fn previous_release(mut self) -> Result<Self> {
+        self.binary = release::previous_binary()?;
+        Ok(self)
+    }
+
+    /// Runs the fleet's own program, as it does at first.
+    pub fn present_release(mut self) -> Self {
+        self.binary = self.fleet.binary.clone();
+        self
+    }
+
     /// Enrols with this invite, through one of its peers.
     pub fn join(mut self, invite: impl Into<String>) -> Self {
         self.invite = Some(invite.into());
@@ -233,6 +249,16 @@ impl Node {
         &self.settings.data
     }
 
+    /// The program that it runs, which commands on its folder should use too.
+    pub fn binary(&self) -> &Path {
+        &self.settings.binary
+    }
+
+    /// Whether it has yet to be upgraded.
+    pub fn is_previous_release(&self) -> bool {
+        self.settings.binary != self.settings.fleet.binary
+    }
+
     /// Where SQL clients reach it.
     pub fn sql_address(&self) -> SocketAddr {
         self.port.address()
@@ -295,7 +321,7 @@ impl Node {
     }
 
     fn skip_absent_peers(&self) -> Result<()> {
-        let mut command = Command::new(&self.settings.fleet.binary);
+        let mut command = Command::new(self.binary());
         command
             .args(["skip-absent-peers", "--data"])
             .arg(self.data());
@@ -433,6 +459,15 @@ impl Node {
         Ok(())
     }
 
+    /// Stops it if it is running, starts it with the fleet's own program, and waits until it answers queries.
+    pub fn upgrade(&mut self) -> Result<()> {
+        if self.process.is_some() {
+            self.stop()?;
+        }
+        self.reconfigure(NodeBuilder::present_release);
+        self.restart()
+    }
+
     /// Changes how it is started next time.
     pub fn reconfigure(&mut self, change: impl FnOnce(NodeBuilder) -> NodeBuilder) {
         self.settings = change(self.settings.clone());
@@ -506,7 +541,7 @@ impl Node {
             ]);
         }
         command
-            .arg(&settings.fleet.binary)
+            .arg(&settings.binary)
             .arg("serve")
             .arg("--data")
             .arg(&settings.data);
@@ -531,6 +566,7 @@ impl Node {
         command
             .args(&settings.arguments)
             .env("SIDING_PASSWORD", PASSWORD)
+            .env_remove(release::VARIABLE)
             .envs(settings.environment.iter().cloned());
         command
     }

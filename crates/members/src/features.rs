@@ -90,6 +90,12 @@ impl Roster {
     }
 }
 
+impl Change {
+    pub(crate) fn enable(&mut self, feature: &Feature) {
+        self.state(feature.row(), Feature::STATEMENT, feature);
+    }
+}
+
 impl Membership {
     /// Those that the newest snapshot has enabled. It seldom reads the disk.
     pub fn features(&self) -> siding_store::Result<Arc<[Feature]>> {
@@ -160,7 +166,7 @@ impl Membership {
 
     pub(crate) fn enable(&self, feature: &Feature) -> Result<()> {
         let mut change = Change::default();
-        change.state(feature.row(), Feature::STATEMENT, feature);
+        change.enable(feature);
         self.commit(change)
     }
 

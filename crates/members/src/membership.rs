@@ -16,7 +16,7 @@ use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
 use crate::depot::{CopyPolicy, StatedPolicy};
 use crate::directory::Directory;
-use crate::features::KeptFeatures;
+use crate::features::{KeptFeatures, known_features};
 use crate::head_office::LastFullDepot;
 use crate::lapse::{Relinquishment, Standing};
 use crate::latecomers::admission_column;
@@ -96,7 +96,7 @@ impl Membership {
         Ok(directory)
     }
 
-    /// Founds a fleet on an empty store.
+    /// Founds a fleet on an empty store, with all of this release's features.
     pub fn found(&self, name: &str) -> Result<()> {
         let (node, now) = (self.store.node(), self.now());
         let (fleet, scopes, rights) = (fleet_of(node), Scopes::Everything, Rights::ALL);
@@ -115,6 +115,7 @@ impl Membership {
         self.store.enrol(fleet, Scopes::Everything.holdings())?;
         let mut change = Change::default();
         change.enrol(&certificate, Kind::Vouched);
+        known_features().for_each(|feature| change.enable(&feature));
         change.enrolment = Some(Enrolment {
             certificate,
             witness: None,

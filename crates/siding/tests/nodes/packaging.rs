@@ -86,7 +86,7 @@ fn the_packages_unit_starts_its_binary_with_its_settings() {
             .args([&package, &scripts]),
     );
     let present = siding_store::FORMAT;
-    for format in [2, 4, 7, 8, 9, present, present + 1] {
+    for format in [2, 4, 7, 8, 9, 10, present, present + 1] {
         fs::write(data.join("FORMAT"), format!("{format}\n")).unwrap();
         let mut preinst = Command::new(scripts.join("preinst"));
         let output = preinst
