@@ -35,9 +35,9 @@ def end_alike(f):
 
 
 def relays(f, upgraded):
-    """Each tablet's backlog reaches a mate of either release, and the depot encodes none of it."""
+    """Each tablet's backlog reaches a mate of the other release, in the frames that it came in."""
     f.adds_previous = True
-    depot = founder(f, *SCHEMA)
+    depot = founder(f, *SCHEMA, flags=["--log", "info,siding_sync::fanout=debug"])
     tablets = [f.add(name, [depot], (1,)) for name in ("old", "new")]
     upgrade(f, "new", *upgraded)
     for number, tablet in enumerate(tablets):
@@ -46,8 +46,7 @@ def relays(f, upgraded):
         tablet.heal()
         for mate in tablets:
             comes_to(f, "relayed", mate, COUNT, [(str(30_000 * (number + 1)),)])
-    encoded = depot.one("SELECT sum(rows_sent) FROM siding.peers")
-    f.expect(encoded < 30_000, f"set-up: the depot has relayed nothing, but encoded {encoded} rows")
+        f.expect(log(depot).count("is_relayed=true") > number, "set-up: the depot has kept no relay")
     end_alike(f)
 
 

@@ -1,24 +1,18 @@
 """A claim of late writes is understood between this release and the one before it."""
-import os
-
 from cases_schema_claims_twins import TABLE, TWINS, expect_alike, move_and_restore, on_both
-from rig import Skip, case
+from rig import case
 from steps_sync import back_up, comes_to
 
 
 def claim_across_releases(f, old):
-    if "SIDING_PREVIOUS" not in os.environ:
-        raise Skip("SIDING_PREVIOUS is not set")
-    depot = f.runs(f.add("depot", start=False), os.environ["SIDING_PREVIOUS"]).start()
+    f.adds_previous = True
+    depot = f.add("depot")
     for sql in TABLE:
         on_both(depot, sql)
-    tablet = f.runs(f.add("tablet", [depot], (1,), start=False), os.environ["SIDING_PREVIOUS"])
-    tablet.enrol()
+    tablet = f.add("tablet", [depot], (1,))
     on_both(depot, "UPDATE {0} SET note = 'early', n = n + 1")
     f.settle()
-    upgraded = tablet if old == "depot" else depot
-    upgraded.stop()
-    f.runs(upgraded, f.opts.bin).start()
+    (tablet if old == "depot" else depot).upgrade()
     f.settle()
     back_up(f, tablet)
     move_and_restore(f, depot, tablet)
