@@ -77,7 +77,9 @@ impl Depot {
 
     /// Whether it says that it has a whole copy of `scope`. A full depot is taken to.
     pub fn is_complete_in(&self, scope: ScopeId) -> bool {
-        !self.is_regional() || scope == ScopeId::GLOBAL || self.state.complete.contains(&scope)
+        !self.is_regional()
+            || scope == ScopeId::GLOBAL
+            || scope.kin_in(&self.state.complete).next().is_some()
     }
 
     /// Whether it is a full depot, and says that its copy is in.

@@ -163,7 +163,7 @@ impl Directory {
         self.listing.depots.contains_key(&node) || self.listing.tablets.contains_key(&node)
     }
 
-    /// All those, with what they hold.
+    /// All those, with their regions.
     pub fn standing(&self) -> Vec<(NodeId, ScopeSet)> {
         let Listing {
             depots, tablets, ..
@@ -172,6 +172,17 @@ impl Directory {
             .iter()
             .map(|(node, it)| (*node, it.scopes().holdings()));
         Vec::from_iter(depots.chain(tablets.iter().map(|(node, it)| (*node, it.holdings()))))
+    }
+
+    /// The tablets among them, by each of their regions.
+    pub fn tablets_by_region(&self) -> BTreeMap<ScopeId, Vec<NodeId>> {
+        let mut tablets = BTreeMap::<_, Vec<_>>::new();
+        for (node, scopes) in &self.listing.tablets {
+            for name in scopes.names() {
+                tablets.entry(ScopeId::named(name)).or_default().push(*node);
+            }
+        }
+        tablets
     }
 
     /// The depots that are shut out or replaced.
@@ -280,7 +291,7 @@ impl Listing {
         let owed_before = self.handing_over.remove(&node);
         if let Some(tablet) = member.as_ref().filter(|it| it.depot.is_none())
             && tablet.lapses_at.is_none()
-            && tablet.ever_held != tablet.holdings
+            && tablet.ever_held != tablet.lasting
         {
             self.handing_over.insert(node, tablet.ever_held.clone());
         }

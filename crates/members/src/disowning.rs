@@ -85,7 +85,7 @@ impl Roster {
     /// itself may have yet to be applied.
     pub fn is_disowned_in(&self, node: NodeId, scope: ScopeId) -> Result<bool> {
         let history = self.history(node)?;
-        Ok(history.has_disowned() && !history.ever_held().contains(scope))
+        Ok(history.has_disowned() && !history.ever_held().has_region_of(scope))
     }
 }
 

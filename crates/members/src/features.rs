@@ -14,10 +14,12 @@ use crate::layout;
 use crate::membership::Change;
 use crate::{Error, Member, Membership, Result, Roster, listed};
 
+/// Periods, and the calendar that says who holds them.
+pub const AGEING: &str = "ageing";
 pub const TEST_FEATURE: &str = "test_feature";
 
 /// The name and the level of each. A release that adds one raises [`Levels::THIS_RELEASE`].
-const FEATURES: &[(&str, Level)] = &[(TEST_FEATURE, Level::TEST)];
+const FEATURES: &[(&str, Level)] = &[(AGEING, Level::SECOND), (TEST_FEATURE, Level::TEST)];
 
 /// The later release that a test has this process pose as.
 #[derive(Clone, Copy, PartialEq, Eq)]

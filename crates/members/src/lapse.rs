@@ -40,7 +40,7 @@ impl Member {
     /// The scopes in which writes are taken from this node.
     pub fn writable(&self, now: u64) -> &ScopeSet {
         if self.has_lapsed(now) {
-            self.placeable.as_ref().unwrap_or(&self.holdings)
+            &self.lasting
         } else {
             &self.ever_held
         }

@@ -141,7 +141,7 @@ impl Membership {
             && snapshot.fleet() == invite.fleet()
         {
             let (seeded, offered) = (snapshot.holdings(), certificate.offer().scopes.holdings());
-            if offered.union(seeded) != offered {
+            if seeded.in_regions_of(&offered) != *seeded {
                 return Err(Error::Invalid(
                     "the folder's seed has scopes that the invite lacks; use a seed of the invite's scopes",
                 ));
@@ -784,8 +784,7 @@ impl Membership {
         let rights_ever = history
             .warrants()
             .fold(own.rights, |all, warrant| all.union(warrant.rights()));
-        let has_lost = own.ever_held != *own.placeable.as_ref().unwrap_or(&own.holdings)
-            || rights_ever != own.rights;
+        let has_lost = own.ever_held != own.lasting || rights_ever != own.rights;
         if !has_lost || own.holdings.union(roster.snapshot.holdings()) != own.holdings {
             return Ok(None);
         }
@@ -917,8 +916,12 @@ impl Change {
     }
 
     pub(crate) fn replace(&mut self, node: NodeId, column: ColumnId, statement: &impl Serialize) {
-        self.state(node_row(node), column, statement);
-        self.replaced.insert((node_row(node), column));
+        self.restate(node_row(node), column, statement);
+    }
+
+    pub(crate) fn restate(&mut self, row: RowKey, column: ColumnId, statement: &impl Serialize) {
+        self.state(row, column, statement);
+        self.replaced.insert((row, column));
     }
 
     /// It replaces an earlier order, whose signer may have been revoked since.

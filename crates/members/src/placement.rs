@@ -40,7 +40,7 @@ pub struct Census {
     /// Those of both kinds that are neither shut out nor replaced.
     pub depots: Vec<Arc<Depot>>,
     /// The scopes that some member has been given. No other is placed.
-    names: BTreeMap<ScopeId, String>,
+    pub names: BTreeMap<ScopeId, String>,
     /// The sets of several scopes that tablets hold.
     groups: BTreeSet<BTreeSet<ScopeId>>,
     /// For each tablet that has been reassigned and has yet to hand over, the scopes in which it may have work.
@@ -84,6 +84,12 @@ impl Census {
             .find(|it| it.node == node)
     }
 
+    /// The scope that some member has been given, and that `scope` is, or is a period of.
+    pub fn region_of(&self, scope: ScopeId) -> Option<ScopeId> {
+        let mut named = self.names.range(scope.region_range());
+        named.next().map(|(region, _)| *region)
+    }
+
     pub fn regional_depots(&self) -> impl Iterator<Item = &Depot> {
         self.depots
             .iter()
@@ -96,7 +102,7 @@ impl Census {
     /// A copy that is not complete does not count, and one that is being given up is complete no more. So two depots never
     /// drop a scope on each other's word.
     pub fn has_enough_copies(&self, scope: ScopeId, takers: &BTreeSet<NodeId>) -> bool {
-        let Some(policy) = self.policy.filter(|_| self.names.contains_key(&scope)) else {
+        let Some(policy) = self.policy.filter(|_| self.region_of(scope).is_some()) else {
             return !takers.is_empty();
         };
         let counts = |it: &&Depot| takers.contains(&it.node) && it.is_complete_in(scope);
@@ -246,7 +252,9 @@ impl Placer {
 fn borders_to_state(census: &Census, disk: &Disk) -> BTreeSet<[ScopeId; 2]> {
     let mut borders = BTreeSet::new();
     for &[from, to] in &disk.borders {
-        if from != to && census.names.contains_key(&from) && census.names.contains_key(&to) {
+        if let (Some(from), Some(to)) = (census.region_of(from), census.region_of(to))
+            && from != to
+        {
             borders.insert([from.min(to), from.max(to)]);
         }
     }

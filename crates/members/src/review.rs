@@ -121,7 +121,7 @@ impl Review {
             Err(Error::Denied(
                 "rows were written by a node that is not of this fleet",
             ))
-        } else if !history.ever_held().contains(scope) && !history.was_disowned_in(scope) {
+        } else if !history.ever_held().has_region_of(scope) && !history.was_disowned_in(scope) {
             Err(Error::Denied(
                 "rows were written by a node outside its scopes",
             ))

@@ -14,6 +14,7 @@ use siding_store::{
 
 use crate::admission::Enrolment;
 use crate::bookings::usable_slot;
+use crate::calendar::{CALENDAR, with_all_periods};
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
 use crate::depot::{Depot, DepotState, StatedPolicy};
 use crate::lapse::{Relinquishment, Standing};
@@ -51,8 +52,12 @@ pub struct Member {
     pub joined_at: u64,
     /// With those that are placed on it.
     pub scopes: Scopes,
-    /// The ids of `scopes`.
+    /// The ids of `scopes`, and those of their [periods](crate::calendar) that it is to hold.
     pub holdings: ScopeSet,
+    /// Those, and the periods that it may catch up in before it drops them.
+    pub readable: ScopeSet,
+    /// Where its right to write never lapses: `placeable`, or else `scopes` with all of their periods.
+    pub lasting: ScopeSet,
     /// Every scope that the node ever had. It may still have writes there to deliver.
     pub ever_held: ScopeSet,
     /// The number of the latest change of its scopes.
@@ -210,7 +215,7 @@ impl Roster {
 
     /// Whether the membership has changed after the snapshot with this sequence number.
     pub fn has_changed_since(&self, sequence: u64) -> bool {
-        let is_membership = |table| table == layout::NODES || table == layout::INVITES;
+        let is_membership = |table| [layout::NODES, layout::INVITES, CALENDAR].contains(&table);
         self.snapshot.sequence() > sequence
             && self.snapshot.merged_since(sequence).any(is_membership)
     }
@@ -377,7 +382,15 @@ impl Roster {
         });
         let scopes = depot.as_ref().map_or_else(|| scopes.clone(), Depot::scopes);
         let has_placed = depot.is_some() && shut_out.is_none() && !history.ever_placed.is_empty();
-        let ever_placed = || Scopes::only(&history.ever_placed).holdings();
+        let (regions, ever_held) = (scopes.holdings(), history.ever_held());
+        let lasting = match has_placed {
+            true => regions.union(&Scopes::only(&history.ever_placed).holdings()),
+            false => regions.clone(),
+        };
+        let calendar = self.calendar()?;
+        let tablet = depot.is_none().then_some(certificate.claim.node);
+        let holdings = self.holdings(calendar.as_ref(), &regions, tablet)?;
+        let lasting = with_all_periods(calendar.as_ref(), lasting)?;
         Ok(Some(Member {
             node: certificate.claim.node,
             name: certificate.claim.name.clone(),
@@ -387,13 +400,15 @@ impl Roster {
             joined_at: history
                 .joined_at(invite)
                 .unwrap_or(offer.issued_at.saturating_mul(1_000_000)),
-            placeable: has_placed.then(|| scopes.holdings().union(&ever_placed())),
-            holdings: scopes.holdings(),
+            placeable: has_placed.then(|| lasting.clone()),
+            holdings: holdings.due,
+            readable: holdings.readable,
+            lasting,
             scopes,
             depot: depot.map(Arc::new),
             stated_policy: history.stated_policy,
             level: history.level,
-            ever_held: history.ever_held(),
+            ever_held: with_all_periods(calendar.as_ref(), ever_held)?,
             rescoping: history.latest_change(invite).map(|it| it.number),
             retaken_at: history.micros_of(layout::RETAKEN),
             lapses_at: self.lapses_at(&history, certificate, shut_out.is_some())?,
@@ -588,11 +603,11 @@ impl History {
     pub fn was_disowned_in(&self, scope: ScopeId) -> bool {
         self.certificates.iter().any(|certificate| {
             self.is_disowned(certificate.claim.invite)
-                && certificate.offer().scopes.holdings().contains(scope)
+                && certificate.offer().scopes.holdings().has_region_of(scope)
         })
     }
 
-    /// Not by a disowned certificate.
+    /// Only regions, and none by a disowned certificate.
     pub fn ever_held(&self) -> ScopeSet {
         let granted = self
             .certificates

@@ -7,6 +7,7 @@ pub(crate) mod delivery;
 pub(crate) mod depot_news;
 pub(crate) mod expulsions;
 pub(crate) mod last_seen;
+pub(crate) mod leaving;
 pub(crate) mod mutual_mending;
 pub(crate) mod placement;
 pub(crate) mod releases;

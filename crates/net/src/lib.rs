@@ -36,6 +36,7 @@ pub use config::Config;
 pub use error::{Error, Result};
 pub use fleet::catching_up::{note_restored, note_salvaged};
 pub use fleet::collection::Collection;
+pub use fleet::leaving::heads_in;
 pub use fleet::releases::must_be_upgraded;
 pub use fleet::safety::{Effort, Safety};
 pub use fleet::wipe::WIPED;

@@ -461,6 +461,11 @@ impl Network {
         Safety::new(&self.node, effort)
     }
 
+    /// Has a tablet answer its roll calls, and drop the periods that it can.
+    pub fn age_now(&self, is_cancelled: &dyn Fn() -> bool) -> Result<()> {
+        crate::fleet::leaving::age_now(&self.node, is_cancelled)
+    }
+
     /// Takes in that a backup of the snapshot `saved` has been kept, which is `lacking` some large values.
     pub fn note_backup(&self, saved: &Snapshot, lacking: &HashSet<BlobId>) -> Result<()> {
         safety::record_backup(&self.node, saved, lacking)?;

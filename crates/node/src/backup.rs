@@ -22,9 +22,17 @@ pub fn answer(
     let name = network.membership().roster().name(store.node())?;
     let is_backup = seed.is_none();
     let kind = if is_backup { "backup" } else { "seed" };
-    let contents = seed.map_or(Contents::Backup, |scopes| {
-        Contents::Seed((!scopes.is_empty()).then(|| Scopes::only(scopes).holdings()))
-    });
+    let contents = match seed {
+        None => Contents::Backup,
+        Some(scopes) if scopes.is_empty() => Contents::Seed(None),
+        Some(scopes) => {
+            let (roster, regions) = (
+                network.membership().roster(),
+                Scopes::only(scopes).holdings(),
+            );
+            Contents::Seed(Some(roster.with_present_periods(&regions)?))
+        }
+    };
     let save = || {
         let mut shelf = answer;
         let values = Values {

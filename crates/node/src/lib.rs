@@ -2,6 +2,7 @@
 //!
 //! It changes nothing of the process that it runs in. [`Node`] says how a node's life goes.
 
+mod ageing;
 mod backup;
 mod chore;
 mod configuration;

@@ -20,7 +20,7 @@ use crate::control::{self, Answer, Listening, Request};
 use crate::login::Password;
 use crate::memory::Shares;
 use crate::settings::Settings;
-use crate::{backup, history, packing};
+use crate::{ageing, backup, history, packing};
 
 /// The TCP ports. They outlast a restart, so a client that calls meanwhile only waits, and a port that the system chose stays.
 pub struct Ports {
@@ -51,7 +51,7 @@ pub struct Parts {
     server: Arc<Server>,
     _status_page: Option<Serving>,
     _commands: Option<Listening>,
-    _chores: [Chore; 2],
+    _chores: [Chore; 3],
 }
 
 impl Parts {
@@ -82,6 +82,7 @@ impl Parts {
         )?;
         password.set_first_login(&engine, &settings.user)?;
         let packing = packing::start(store)?;
+        let ageing = ageing::start(store, &engine)?;
 
         let server = Server::start(
             ports.sql.try_clone()?,
@@ -99,7 +100,7 @@ impl Parts {
         let mut parts = Self {
             _commands: take_commands(database.clone(), network.clone(), watcher.clone()),
             _status_page: None,
-            _chores: [history, packing],
+            _chores: [history, packing, ageing],
             network,
             database,
             server,

@@ -13,6 +13,7 @@ mod lost_updates;
 mod priority;
 mod relations;
 mod removed;
+mod retention;
 mod rules;
 mod scopes;
 
@@ -44,6 +45,7 @@ pub fn declare(library: &mut Library) {
     history::declare(library);
     lost_updates::declare(library);
     priority::declare(library);
+    retention::declare(library);
     scopes::declare(library);
     let terms = format!(
         "scopes text[] = {ALL_SCOPES}, valid_for interval = 7 days, may_invite bool = false, may_change_schema bool = false"
@@ -501,10 +503,11 @@ fn is_safe(call: &Call) -> Result<Value> {
 /// Of what is committed now, whatever the caller's snapshot.
 fn fingerprint(call: &Call) -> Result<Value> {
     let snapshot = runner(call)?.engine().database.store().snapshot();
-    let mut scopes = match call.has(0) {
-        true => vec![ScopeId::named(call.text(0))],
-        false => Vec::from_iter(snapshot.scopes().map_err(from_store)?),
-    };
+    let mut scopes = snapshot.scopes().map_err(from_store)?;
+    if call.has(0) {
+        let region = ScopeId::named(call.text(0));
+        scopes.retain(|scope| scope.shares_region_with(region));
+    }
     scopes.retain(|scope| !snapshot.hidden_scopes().contains(scope));
     let summary: siding_store::Result<siding_store::Fingerprint> = scopes
         .into_iter()

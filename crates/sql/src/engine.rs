@@ -21,6 +21,7 @@ pub struct Engine {
     pub(crate) network: Arc<Network>,
     pub(crate) database_name: String,
     pub(crate) logins: Logins,
+    pub(crate) ageing: crate::ageing::Ageing,
     pub(crate) memory: Arc<MemoryPool>,
     pub(crate) started_at: i64,
     pub(crate) catalog_cache: crate::system::Cache,
@@ -72,6 +73,7 @@ impl Engine {
             catalog_cache: Default::default(),
             // Starting from the clock keeps them rising across restarts.
             notifying: Mutex::new(()),
+            ageing: Default::default(),
             last_transaction_id: AtomicI64::new(started_at),
             facts: Mutex::default(),
             sessions: Mutex::default(),

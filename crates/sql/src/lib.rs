@@ -8,6 +8,7 @@
 
 // Connections.
 mod activity;
+mod ageing;
 mod client;
 mod engine;
 mod logins;

@@ -343,6 +343,7 @@ fn warnings_about(peers: &[PeerReport], survey: Option<&Survey>) -> impl Iterato
         .into_iter()
         .flatten()
         .chain(awaiting_backup)
+        .chain(survey.map(|it| it.ageing.clone()).unwrap_or_default())
         .chain(mass_deletes)
 }
 

@@ -33,6 +33,8 @@ pub(crate) struct Survey {
     pub mass_deletes: Vec<MassDelete>,
     /// The tables whose closed rows wait for a second full depot or a backup.
     pub awaiting_backup: Vec<String>,
+    /// What the ageing of old rows waits for.
+    pub ageing: Vec<String>,
     /// `None` on a depot, which is not wiped, and where it would take long to find.
     pub safety: Option<Safety>,
 }
@@ -108,6 +110,7 @@ impl Survey {
         let awaiting = sql::rows::<Rule>(engine, login(), awaiting)?;
         Ok(Self {
             awaiting_backup: awaiting.into_iter().map(|it| it.object).collect(),
+            ageing: engine.ageing_warnings()?,
             safety: Safety::find(network)?,
             mass_deletes: sql::rows(engine, login(), mass_deletes)?,
             conflicts: sql::rows(engine, login(), conflicts)?,

@@ -58,6 +58,21 @@ pub trait Authority: Send + Sync {
         self.role(peer).is_trusted()
     }
 
+    /// The scopes that a peer is to go on holding. It need not ask for the rest of those that it may read.
+    fn due_scopes(&self, _peer: &NodeId) -> ScopeSet {
+        ScopeSet::Everything
+    }
+
+    /// The scopes that this node has lost, and is not to hand over yet.
+    fn scopes_to_keep(&self) -> BTreeSet<ScopeId> {
+        BTreeSet::new()
+    }
+
+    /// Whether clients may be reading. Until they are, a new copy may show its regions before their periods.
+    fn is_serving(&self) -> bool {
+        true
+    }
+
     /// Whether the fleet has never had a node but this one.
     fn is_only_member(&self) -> bool {
         false

@@ -65,12 +65,12 @@ impl Quotas {
         credit: u64,
         now: Instant,
     ) -> Result<()> {
-        let ScopeSet::Only(scopes) = scopes else {
+        let Some(regions) = scopes.region_count() else {
             return Ok(());
         };
         let daily_bytes = self
             .daily_bytes_per_scope
-            .saturating_mul(scopes.len().max(1) as u64);
+            .saturating_mul(regions.max(1) as u64);
         let mut used = self.used.lock();
         let Some((total, since)) = used.get_mut(&peer) else {
             return Ok(());

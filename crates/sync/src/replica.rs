@@ -244,7 +244,7 @@ impl Replica {
     }
 
     /// Has these scopes [hidden](Store::hide_scopes) as soon as nothing is being applied.
-    pub(crate) fn hide_scopes(&self, mut scopes: BTreeSet<ScopeId>) {
+    pub fn hide_scopes(&self, mut scopes: BTreeSet<ScopeId>) {
         let to_hide = &mut self.schedule.lock().to_hide;
         if !scopes.is_subset(to_hide) {
             to_hide.append(&mut scopes);

@@ -55,5 +55,6 @@ pub use read::snapshot::{Disagreement, Snapshot};
 pub use schema::catalog::{self, Catalog, Oid, Table};
 pub use schema::keys::KeyRange;
 pub use schema::large::{ATTACHMENT_BYTES, LARGE_VALUE_BYTES, is_stand_in};
+pub use schema::retention::Retention;
 pub use schema::scopes::deciding_columns;
 pub use siding_store::{Portion, Reader, RowId, Store, count_stored_keys};

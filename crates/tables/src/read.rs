@@ -7,6 +7,7 @@ pub(crate) mod last_write;
 pub(crate) mod locator;
 pub(crate) mod overlay;
 pub(crate) mod parentage;
+pub(crate) mod periods;
 pub(crate) mod sample;
 pub(crate) mod scan;
 pub(crate) mod serializable;

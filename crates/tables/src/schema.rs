@@ -16,6 +16,7 @@ pub(crate) mod policies;
 pub(crate) mod quiet_traces;
 pub(crate) mod read_marks;
 pub(crate) mod renumbering;
+pub(crate) mod retention;
 pub(crate) mod row_version;
 pub(crate) mod scopes;
 pub(crate) mod shares;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use siding_members::{
@@ -16,6 +17,7 @@ use tokio::sync::watch;
 
 use super::depot_news::DepotNews;
 use super::expulsions;
+use super::leaving::Leaving;
 use super::restrictions::{self, Hearsay};
 
 /// Knows the members that this node deals with, as the newest snapshot has them.
@@ -36,9 +38,12 @@ pub(crate) struct Authority {
     /// The rights of peers according to such a batch, where those are more than now.
     foreseen_grants: Mutex<HashMap<NodeId, Rights>>,
     depot_news: Mutex<Arc<DepotNews>>,
+    pub leaving: Leaving,
+    /// Whether the node had caught up at the last review.
+    pub is_serving: AtomicBool,
     cache: Mutex<Cache>,
     /// As of the last call of [`Authority::may_have_changed`].
-    told: Mutex<Option<Arc<Census>>>,
+    told: Mutex<Option<(Arc<Census>, u64)>>,
 }
 
 #[derive(Default)]
@@ -61,6 +66,8 @@ impl Authority {
             foreseen: Mutex::default(),
             foreseen_grants: Mutex::default(),
             depot_news: Mutex::default(),
+            leaving: Leaving::default(),
+            is_serving: AtomicBool::new(true),
             cache: Mutex::default(),
             told: Mutex::default(),
         })
@@ -167,8 +174,12 @@ impl Authority {
     /// Whether the sets of scopes that members hold may have changed since the last call.
     pub fn may_have_changed(&self) -> bool {
         self.census().is_ok_and(|census| {
-            let told = self.told.lock().replace(census.clone());
-            told.is_none_or(|told| !Arc::ptr_eq(&told, &census))
+            let calendar = self
+                .store
+                .snapshot()
+                .last_merge_into(siding_members::CALENDAR);
+            let told = self.told.lock().replace((census.clone(), calendar));
+            told.is_none_or(|told| !Arc::ptr_eq(&told.0, &census) || told.1 != calendar)
         })
     }
 
@@ -235,14 +246,14 @@ impl Authority {
             && foreseen.rescoping > peer.rescoping
             && foreseen.seat == peer.seat
         {
-            scopes = scopes.intersection(&foreseen.holdings);
+            scopes = scopes.in_regions_of(&foreseen.holdings);
         }
         for hearsay in self.hearsay().iter() {
             if let Restriction::Scopes(limit) = &hearsay.restriction
                 && let Some(left) =
                     (self.credentials.lock().get(&peer.node)).and_then(|it| limit.leaves(it))
             {
-                scopes = scopes.intersection(&left);
+                scopes = scopes.in_regions_of(&left);
             }
         }
         scopes
@@ -276,7 +287,27 @@ impl Authority {
         let foreseen = self.foreseen.lock().clone()?;
         let loses_any = !foreseen.includes(&self.store.snapshot().shown_scopes());
         let is_tablet = !own.role().is_depot() && foreseen != ScopeSet::Everything;
-        (is_tablet && loses_any).then_some(foreseen)
+        // The same goes for the periods that it opens in the regions which this node has.
+        Some(if is_tablet && loses_any {
+            foreseen
+        } else {
+            foreseen.in_regions_of(&own.holdings)
+        })
+    }
+
+    /// Adds to these members' regions the periods that they are to hold.
+    fn with_periods(
+        &self,
+        mut members: Vec<(NodeId, ScopeSet)>,
+    ) -> siding_members::Result<Vec<(NodeId, ScopeSet)>> {
+        if self.membership.roster().calendar()?.is_some() {
+            for (node, scopes) in &mut members {
+                if let Some(member) = self.member(*node) {
+                    scopes.clone_from(&member.holdings);
+                }
+            }
+        }
+        Ok(members)
     }
 
     fn narrowed(&self, own: Member) -> Member {
@@ -310,8 +341,12 @@ impl siding_sync::Authority for Authority {
         let member = self
             .member(*node)
             .filter(|member| member.shut_out.is_none() || *node == self.store.node())?;
+        let read = match *node == self.store.node() {
+            true => self.leaving.with_lingering(&member, &self.store.snapshot()),
+            false => member.readable.clone(),
+        };
         let mut rights = Rights {
-            read: member.holdings.clone(),
+            read,
             write: member.writable(self.now()).clone(),
         };
         if let Some(granted) = self.foreseen_grants.lock().get(node) {
@@ -325,6 +360,22 @@ impl siding_sync::Authority for Authority {
             rights.write = rights.write.union(&due);
         }
         Some(rights)
+    }
+
+    fn due_scopes(&self, peer: &NodeId) -> ScopeSet {
+        let member = self.member(*peer).filter(|it| it.readable != it.holdings);
+        member.map_or(ScopeSet::Everything, |it| it.holdings.clone())
+    }
+
+    fn scopes_to_keep(&self) -> BTreeSet<ScopeId> {
+        let own = self.member(self.store.node());
+        own.map_or_else(BTreeSet::new, |own| {
+            self.leaving.not_known_safe(&own, &self.store.snapshot())
+        })
+    }
+
+    fn is_serving(&self) -> bool {
+        self.is_serving.load(Ordering::Relaxed)
     }
 
     fn may_change_scopes(&self, row: RowKey, column: Option<ColumnId>) -> bool {
@@ -491,7 +542,8 @@ impl siding_sync::Authority for Authority {
     }
 
     fn members(&self) -> Vec<(NodeId, ScopeSet)> {
-        (self.membership.directory().map(|it| it.standing()))
+        let standing = self.membership.directory().map(|it| it.standing());
+        (standing.and_then(|it| self.with_periods(it)))
             .inspect_err(|error| tracing::error!(%error, "cannot read the members"))
             .unwrap_or_default()
     }
@@ -525,7 +577,8 @@ impl siding_sync::Authority for Authority {
         let depot_news = review.and_then(|it| DepotNews::read(it.roster()).ok());
         let depot_news = Arc::new(depot_news.unwrap_or_default());
         let earlier = std::mem::replace(&mut *self.depot_news.lock(), depot_news.clone());
-        is_news || have_grants_changed || earlier != depot_news
+        let ends_lingering = self.leaving.set_holding_back(!senders.is_empty());
+        is_news || have_grants_changed || ends_lingering || earlier != depot_news
     }
 
     fn features(&self) -> siding_store::Result<Arc<[siding_members::Feature]>> {

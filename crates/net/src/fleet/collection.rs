@@ -53,12 +53,14 @@ pub(crate) async fn keep_collecting(node: Arc<Node>, interval: Duration) {
     }
 }
 
-/// A scope's name. One that no member is limited to is known only by its id.
+/// A scope's name, which for a period is its region's. One that no member is limited to is known only by its id.
 pub(crate) fn scope_name(scope: ScopeId, members: &[Member]) -> String {
     for member in members {
         if let Scopes::Only(names) = &member.scopes
-            && member.holdings.contains(scope)
-            && let Some(name) = names.iter().find(|name| ScopeId::named(name) == scope)
+            && member.holdings.has_region_of(scope)
+            && let Some(name) = names
+                .iter()
+                .find(|name| ScopeId::named(name).shares_region_with(scope))
         {
             return name.clone();
         }

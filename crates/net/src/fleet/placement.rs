@@ -271,12 +271,33 @@ impl Node {
         let mut copied = BTreeSet::new();
         for (&(scope, source), (connection, ticket)) in &driver.questions {
             if let Some(connection) = connection.upgrade()
-                && connection.session.has_copied(scope, *ticket)?
+                && self.has_copied_region(&connection, scope, *ticket)?
             {
                 copied.insert((scope, source));
             }
         }
         Ok(copied)
+    }
+
+    /// The same for one region with its periods.
+    fn has_copied_region(
+        &self,
+        source: &Connection,
+        region: ScopeId,
+        ticket: Ticket,
+    ) -> Result<bool> {
+        let mut scopes = BTreeSet::from([region]);
+        if let Some(own) = self.authority.member(self.id)
+            && let siding_store::ScopeSet::Only(due) = &own.holdings
+        {
+            scopes.extend(region.kin_in(due));
+        }
+        for scope in scopes {
+            if !source.session.has_copied(scope, ticket)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Keeps a question standing for each of `wanted`, on the newest connection, and forgets the others.

@@ -168,7 +168,10 @@ pub(super) fn preference(depot: &Member, scopes: &Scopes) -> (bool, usize, u64) 
         usize::from(!depot.holdings.contains(scope)) + usize::from(!is_complete(scope))
     };
     let lacking = scopes.iter().map(halves).sum();
-    let first = scopes.first().map_or(0, |scope| scope.0);
+    // Periods come and go, and a crew must go on meeting at the same depot.
+    let first = scopes
+        .first()
+        .map_or(0, |scope| scope.region_key().unwrap_or(scope.0));
     let hash = blake3::hash(&(short_id(depot.node) ^ first).to_be_bytes());
     let lot = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
     (depot.role() == NodeRole::FullDepot, lacking, lot)

@@ -299,7 +299,7 @@ impl Node {
 
     fn allowance_of(&self, peer: NodeId) -> Arc<Mutex<Allowance>> {
         let scopes = match self.authority.member(peer).as_ref().map(|it| &it.holdings) {
-            Some(ScopeSet::Only(scopes)) => scopes.len().max(1),
+            Some(scopes @ ScopeSet::Only(_)) => scopes.region_count().unwrap_or_default().max(1),
             _ => 1,
         };
         // As much as it may send, and as much again for what it is sent.

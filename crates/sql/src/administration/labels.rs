@@ -159,6 +159,9 @@ impl Runner {
                         false,
                     )?;
                 }
+                ["retention", keep, "time_column", column] => {
+                    self.call_rule(oid, "retention", &[keep, column])?;
+                }
                 ["duplicates", key, SET_ASIDE] => {
                     let (table, key) = (self.table(oid)?, (*key).to_owned());
                     self.transaction.name_key_to_set_aside(&table, Some(key))?;

@@ -12,14 +12,15 @@ use siding_tables::{Oid, Snapshot, from_members};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
 use super::{
-    advice, attachments, features, from_network, history, lost_updates, removed, row_id, rules,
+    advice, attachments, features, from_network, history, lost_updates, removed, retention, row_id,
+    rules,
 };
 use crate::names::SIDING_SCHEMA;
 use crate::runner::Runner;
 
 type Rows = Result<Vec<Vec<Value>>>;
 type Reader = fn(&Runner, &Snapshot) -> Rows;
-type Opener = fn(&Snapshot, &VirtualRead) -> Result<VirtualCursor>;
+type Opener = fn(&Runner, &Snapshot, &VirtualRead) -> Result<VirtualCursor>;
 
 const CONFLICT_COLUMNS: &str = "kind text, table_name text, constraint_name text, row_id uuid, row_data jsonb, \
      written_by text, written_at timestamptz";
@@ -94,9 +95,16 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
 
 /// The same for those that are too large to be read at once. Their OIDs follow the others'.
 const LONG_RELATIONS: &[(&str, &str, Opener)] = &[
-    ("history", history::COLUMNS, history::open),
-    (LOST_UPDATES, CONFLICT_COLUMNS, lost_updates::open),
-    ("removed", removed::COLUMNS, removed::open),
+    ("history", history::COLUMNS, |_, snapshot, read| {
+        history::open(snapshot, read)
+    }),
+    (LOST_UPDATES, CONFLICT_COLUMNS, |_, snapshot, read| {
+        lost_updates::open(snapshot, read)
+    }),
+    ("removed", removed::COLUMNS, |_, snapshot, read| {
+        removed::open(snapshot, read)
+    }),
+    ("periods", retention::COLUMNS, retention::open),
 ];
 
 /// All of them. Their OIDs follow the schema's.
@@ -142,10 +150,15 @@ pub fn rows(runner: &Runner, oid: Oid, snapshot: &Snapshot) -> Option<Rows> {
 }
 
 /// Begins to read a relation, if it is one of the long ones.
-pub fn open(oid: Oid, snapshot: &Snapshot, read: &VirtualRead) -> Option<Result<VirtualCursor>> {
+pub fn open(
+    runner: &Runner,
+    oid: Oid,
+    snapshot: &Snapshot,
+    read: &VirtualRead,
+) -> Option<Result<VirtualCursor>> {
     let place = oid.checked_sub(SIDING_SCHEMA + 1)? as usize;
     let (_, _, open) = LONG_RELATIONS.get(place.checked_sub(RELATIONS.len())?)?;
-    Some(open(snapshot, read))
+    Some(open(runner, snapshot, read))
 }
 
 pub fn count(count: u64) -> Value {

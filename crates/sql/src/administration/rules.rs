@@ -1,11 +1,12 @@
 //! The rules that `siding.set_*` calls have added to the schema. [`of_table`] is the one list of them, from which
 //! `siding.rules`, `siding.dump_rules()` and the labels in a dump are all made.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use siding_tables::catalog::{Mode, ScopeRule};
 use siding_tables::{Catalog, Oid, Table};
-use siding_values::{Call, Result, Value, quote_identifier, quote_literal};
+use siding_values::{Call, NoSession, Result, Type, Value, quote_identifier, quote_literal};
 
 use super::duplicates::SET_ASIDE;
 use super::scopes::Named;
@@ -21,7 +22,7 @@ pub(super) struct Rule<'a> {
     pub table: &'a Table,
     /// Set if it is a rule of this column, rather than one of the table.
     column: Option<&'a str>,
-    value: Option<&'a str>,
+    value: Option<Cow<'a, str>>,
     condition: Option<&'a str>,
     pub named: Named,
 }
@@ -31,7 +32,7 @@ impl Rule<'_> {
     pub fn arguments(&self) -> impl Iterator<Item = &str> {
         self.column
             .into_iter()
-            .chain(self.value)
+            .chain(self.value.as_deref())
             .chain(self.condition)
     }
 
@@ -85,18 +86,33 @@ pub(super) fn of_table<'a>(catalog: &Catalog, table: &'a Table) -> Vec<Rule<'a>>
                     },
                     table,
                     column: None,
-                    value: Some(&table.columns[position].name),
+                    value: Some(table.columns[position].name.as_str().into()),
                     condition: None,
                     named,
                 }),
         );
     }
-    let mut add = |name, column, value| {
+    if let Some((rule, position)) = table.retention_rule() {
+        let keep = Value::Interval(rule.keep()).to_text(&Type::INTERVAL, &NoSession);
+        let time_column = (
+            "time_column".to_owned(),
+            table.columns[position].name.clone(),
+        );
+        rules.push(Rule {
+            name: "retention",
+            table,
+            column: None,
+            value: Some(keep.into()),
+            condition: None,
+            named: Named(vec![time_column]),
+        });
+    }
+    let mut add = |name, column, value: Option<&'a str>| {
         rules.push(Rule {
             name,
             table,
             column,
-            value,
+            value: value.map(Cow::from),
             condition: None,
             named: Named::default(),
         })
@@ -122,7 +138,7 @@ pub(super) fn of_table<'a>(catalog: &Catalog, table: &'a Table) -> Vec<Rule<'a>>
         name: "priority",
         table,
         column: None,
-        value: Some("urgent"),
+        value: Some("urgent".into()),
         condition: priority.condition.as_deref(),
         named: Named::default(),
     }));
@@ -200,7 +216,7 @@ pub(super) fn rows(runner: &Runner) -> Result<Vec<Vec<Value>>> {
             Some(column) => format!("{table}.{column}"),
             None => table,
         };
-        let mut value = rule.value.unwrap_or("true").to_owned();
+        let mut value = rule.value.as_deref().unwrap_or("true").to_owned();
         value.extend(rule.condition.map(|it| format!(" where {it}")));
         value += &rule.named_arguments();
         rows.push(vec![object.into(), rule.name.into(), value.into()]);

@@ -64,6 +64,7 @@ impl Runner {
             priority: None,
             set_aside: None,
             partitioned: None,
+            retention: None,
             advice: TableAdvice {
                 unlogged: persistence == Persistence::Unlogged,
                 ..TableAdvice::default()

@@ -205,7 +205,7 @@ impl Host for Runner {
         snapshot: &Snapshot,
         read: &VirtualRead,
     ) -> Result<Option<VirtualCursor>> {
-        crate::administration::open(relation, snapshot, read).transpose()
+        crate::administration::open(self, relation, snapshot, read).transpose()
     }
 
     fn note_stored_row(

@@ -63,6 +63,8 @@ pub(crate) struct Borders {
     pub(crate) groups: Option<BTreeSet<BTreeSet<ScopeId>>>,
     /// What no change has looked at yet. While there is one, even if it is empty, the next change looks at every border.
     pub(crate) review: Option<Arrivals>,
+    /// See [`BorderView::set_settled`](crate::BorderView::set_settled).
+    pub(crate) settled: BTreeSet<ScopeId>,
     /// For each lane that this run writes in: each departure from its scope, with the lane's position when that came.
     learned: BTreeMap<Lane, BTreeMap<Lane, (Seq, Seq)>>,
 }

@@ -560,16 +560,35 @@ pub(crate) fn has_wandered(document: &Document) -> bool {
     document.has_fragments() || (!document.is_empty() && !document.is_here())
 }
 
-/// The change that takes `child` to the scope of `parent`, if it is elsewhere. This node holds both
+/// Where `child` belongs, given where `parent` is. One that `has_own_period` keeps its week, and follows only to another region.
+pub(crate) fn scope_under(
+    child: &Document,
+    parent: &Document,
+    has_own_period: bool,
+) -> Option<ScopeId> {
+    let (from, to) = (child.scope()?, parent.scope()?);
+    if !has_own_period || from.region_key().is_none() || to.region_key().is_none() {
+        Some(to)
+    } else if from.shares_region_with(to) {
+        Some(from)
+    } else if parent.has_fragment(from) {
+        // Its scope may be a region itself, whose week means nothing.
+        Some(to)
+    } else {
+        Some(to.period(from.week()))
+    }
+}
+
+/// The change that takes `child` to the scope `to`, which is [under](scope_under) `parent`, if it is elsewhere. This node holds both
 /// scopes, or else the child [was dragged away](is_dragged_away) after an earlier move of the parent.
 pub(crate) fn drag(
     key: RowKey,
     child: &Document,
-    parent: &Document,
+    (parent, to): (&Document, ScopeId),
     mover: Mover<'_>,
 ) -> Option<Document> {
-    let (from, to) = (child.location()?, parent.location()?);
-    if from.scope == to.scope || !parent.is_here() {
+    let from = child.location()?;
+    if from.scope == to || !parent.is_here() {
         return None;
     }
     if !child.is_here() && (mover.holdings.contains(from.scope) || !is_dragged_away(child)) {
@@ -580,7 +599,11 @@ pub(crate) fn drag(
         return None;
     }
     // Otherwise naming any row as its parent would put a child into that row's scope.
-    let is_shared = |fragment: &[Cell]| parent.has_fragment(fragment[0].scope);
+    let is_shared = |own: &[Cell]| {
+        let mut theirs = parent.scopes();
+        parent.has_fragment(own[0].scope)
+            || theirs.any(|it| it != own[0].scope && it.shares_region_with(own[0].scope))
+    };
     if !child.fragments().any(is_shared) {
         return None;
     }
@@ -592,13 +615,9 @@ pub(crate) fn drag(
             .get(RowKey::LEN..leader.value.len().saturating_sub(9))
             .unwrap_or_default(),
     );
-    let value = Location {
-        scope: to.scope,
-        ..from
-    }
-    .encode_ranked(&rank);
+    let value = Location { scope: to, ..from }.encode_ranked(&rank);
     let dragged = Cell {
-        scope: to.scope,
+        scope: to,
         column: ColumnId::RELOCATION,
         place: Dot::PENDING,
         value,
@@ -607,8 +626,8 @@ pub(crate) fn drag(
     if rank.len() > RANK_STEPS_MAX * RANK_STEP_LEN || dragged.compare_writes(current).is_le() {
         return None;
     }
-    let link = mover.link(key, child, to.scope);
-    let mut cells = forgotten_root(key, child, to.scope);
+    let link = mover.link(key, child, to);
+    let mut cells = forgotten_root(key, child, to);
     cells.extend([dragged, link]);
     Some(Document::from_cells(cells))
 }

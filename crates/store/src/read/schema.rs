@@ -90,6 +90,11 @@ pub trait Schema: Any + Send + Sync {
         false
     }
 
+    /// Whether the table's rows may be in other periods than their parents. They then follow those only to other regions.
+    fn has_own_periods(&self, _table: TableId) -> bool {
+        false
+    }
+
     /// The transactions that gave the scoped tables of `snapshot`, whose schema this is, their rules.
     fn scopings(&self, _snapshot: &Snapshot) -> Result<Vec<Version>> {
         Ok(Vec::new())

@@ -150,6 +150,12 @@ impl BorderView {
         all.flat_map(|border| border.crossed()).collect()
     }
 
+    /// Says that no row can move out of `scopes` without this node's writes. Giving them up then leaves no record of a hand-over,
+    /// which every node would keep for good.
+    pub fn set_settled(&self, scopes: BTreeSet<ScopeId>) {
+        self.borders.lock().settled = scopes;
+    }
+
     /// The doubts that this node has.
     pub fn doubts(&self) -> Vec<Doubt> {
         let shown = self.shared.snapshot().shown_scopes();

@@ -17,7 +17,9 @@ use crate::input::changes::value_bytes;
 use crate::item_room::{displace, displace_overfull};
 use crate::keys::{self, Sink};
 use crate::moves::follow::Follow;
-use crate::moves::forwarding::{drag, followed_parent, has_wandered, sources_of_delete};
+use crate::moves::forwarding::{
+    drag, followed_parent, has_wandered, scope_under, sources_of_delete,
+};
 use crate::read::children::stored_children;
 use crate::read::snapshot::Snapshot;
 use crate::write::placer::{Placer, needs_place};
@@ -272,10 +274,20 @@ impl<'a> Round<'a> {
             fleet: self.now.fleet(),
             holdings: self.holdings(),
         };
+        let (schema, hidden) = match self.staged {
+            Some(staged) => (&staged.plan.schema, &staged.plan.hidden),
+            None => (self.now.schema(), self.now.hidden_scopes()),
+        };
         for &key in children {
             let child = self.peek(key);
-            let dragged = followed_parent(child)
-                .and_then(|parent| drag(key, child, self.peek(parent), mover));
+            let dragged = followed_parent(child).and_then(|parent| {
+                let parent = self.peek(parent);
+                let to = scope_under(child, parent, schema.has_own_periods(key.table))?;
+                // A tablet may have given up that period of the other region. A depot then sees to the child.
+                let is_shown = mover.holdings.contains(to) && !hidden.contains(&to);
+                (is_shown || parent.scope() == Some(to))
+                    .then(|| drag(key, child, (parent, to), mover))?
+            });
             if let Some(change) = dragged {
                 let child = &mut self.load(key)?.new;
                 child.discard_premature_cells(&change, |_| Ok::<_, Error>(true))?;

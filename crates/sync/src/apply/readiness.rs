@@ -7,7 +7,8 @@
 //! 1. every head of every transfer's snapshot is within reach, so that the result holds each of
 //!    those snapshots whole;
 //! 2. every dependency of those heads is within reach, unless it is in a scope that this node does
-//!    not hold or has hidden. A visitor's count in its own scopes too. A release lowers a
+//!    not hold or has hidden. A visitor's count in its own scopes too, and so do those in
+//!    periods of this node's regions that it has yet to gain. A release lowers a
 //!    dependency to what has survived of its lane;
 //! 3. the ordinary large values that their rows refer to are here; and
 //! 4. they put no row that has changed scope in doubt (`apply/doubts.rs`).
@@ -167,7 +168,7 @@ impl<'a> Judge<'a> {
             for transfer in &group {
                 let dependencies = &transfer.requirements.dependencies;
                 for dependency in transfer.basis().chain(dependencies.iter().copied()) {
-                    if counts(&dependency, transfer, &scopes) && !join.meets(&dependency)? {
+                    if self.counts(&dependency, transfer, &scopes) && !join.meets(&dependency)? {
                         awaited.push(dependency);
                     }
                 }
@@ -429,12 +430,19 @@ impl<'a> Judge<'a> {
         }
         if self.heeds_dependencies {
             for dependency in &transfer.requirements.dependencies {
-                if counts(dependency, transfer, scopes) && !join.meets(dependency)? {
+                if self.counts(dependency, transfer, scopes) && !join.meets(dependency)? {
                     return Ok(Some(Blocker::Dependency(*dependency)));
                 }
             }
         }
         Ok(None)
+    }
+
+    /// Whether a node that holds `scopes` must meet this dependency of `transfer`.
+    fn counts(&self, dependency: &Dependency, transfer: &Transfer, scopes: &ScopeSet) -> bool {
+        scopes.contains(dependency.scope)
+            || transfer.is_from_visitor_of(dependency.scope)
+            || (scopes.is_yet_to_gain(dependency.scope) && self.authority.is_serving())
     }
 
     /// What is applied was judged without the scopes that the node would gain. These are its
@@ -540,11 +548,6 @@ impl<'a> Join<'a> {
 pub(crate) fn catalog_of<'a>(transfers: &[&'a Transfer]) -> Vec<&'a Item> {
     let items = transfers.iter().flat_map(|it| &it.requirements.catalog);
     items.map(Arc::as_ref).collect()
-}
-
-/// Whether a node that holds `scopes` must meet this dependency of `transfer`.
-fn counts(dependency: &Dependency, transfer: &Transfer, scopes: &ScopeSet) -> bool {
-    scopes.contains(dependency.scope) || transfer.is_from_visitor_of(dependency.scope)
 }
 
 fn scopes_with(held: &ScopeSet, transfers: &[&Transfer]) -> ScopeSet {

@@ -70,7 +70,10 @@ impl Permissions {
                 .ok_or_else(|| Error::Forbidden(format!("{who} is not a member")))
         };
         let (mut ours, theirs) = (rights(&store.node(), "this node")?, rights(peer, "it")?);
-        let shared = ours.read.intersection(&theirs.read);
+        let shared = ours
+            .read
+            .intersection(&theirs.read)
+            .intersection(&authority.due_scopes(peer));
         let mut awaited = replica.wants.scopes_to_carry.lock().clone();
         awaited.retain(|(scope, _)| ours.read.contains(*scope));
         let snapshot = store.snapshot();
@@ -97,7 +100,10 @@ impl Permissions {
             .intersection(&theirs.write);
         let peer_may_go_back = authority.may_go_back(peer);
         let outgoing = ScopeSet::Only(replica.outgoing_scopes(&snapshot));
-        let mut keep = ours.read.union(&outgoing);
+        let mut keep = ours
+            .read
+            .union(&outgoing)
+            .union(&ScopeSet::Only(authority.scopes_to_keep()));
         if !is_peer_trusted {
             keep = keep.union(&ScopeSet::Only(hidden.clone()));
         }

@@ -6,6 +6,7 @@
 //! A statement runs like this: `catalog()`, bind, `lock_table` for each table (and bind again if `catalog()` then has
 //! another version), `snapshot()`, `start_writing()`, scans and writes, `check_constraints()`.
 
+mod ageing;
 mod attachments;
 pub(crate) mod authorship;
 mod change_type;

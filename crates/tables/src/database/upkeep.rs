@@ -169,7 +169,8 @@ impl Upkeep<'_> {
         document: Document,
         draft: &mut WriteSet,
     ) -> Result<()> {
-        if let Some(location) = self.rightful_location(table, key.row, &document)?
+        let by_scope_rule = self.rightful_location(table, key.row, &document)?;
+        if let Some(location) = self.in_period(key, &document, by_scope_rule)?
             && let catalog = self.snapshot.catalog()
             && (closing::may_move(catalog, table, &document, location)
                 || !document.is_local()
@@ -180,6 +181,7 @@ impl Upkeep<'_> {
             draft.keep_notes();
             let scope_key = table.scope_key.as_ref();
             let link = scope_key.and_then(|it| self.snapshot.catalog().link(it));
+            let link = link.filter(|_| by_scope_rule.is_some());
             if let Some(link) = &link
                 && self.follows_late_key(link, key.row, &document)?
             {
@@ -198,6 +200,24 @@ impl Upkeep<'_> {
                 .map_err(from_store)?;
         }
         Ok(())
+    }
+
+    /// Where a row goes that is `wanted` elsewhere by its scope rule, or is in too early a period. `None` if it stays.
+    fn in_period(
+        &self,
+        key: RowKey,
+        row: &Document,
+        wanted: Option<Location>,
+    ) -> Result<Option<Location>> {
+        let table = self.snapshot.catalog().table(key.table.0);
+        let table = table.filter(|it| it.retention_rule().is_some());
+        let (Some(table), Some(location)) = (table, wanted.or(row.location())) else {
+            return Ok(wanted);
+        };
+        let mut locator = Locator::new(self.snapshot.catalog(), self.snapshot, Default::default());
+        locator.placing = crate::read::periods::Placing::Mend;
+        let location = locator.in_period(table, (key.row, row), row, location)?;
+        Ok(Some(location).filter(|it| wanted.is_some() || row.location() != Some(*it)))
     }
 
     /// Whether a child that is to move leaves its parent because a node that did not know the scope rule has written its key.

@@ -196,7 +196,9 @@ impl Snapshot {
 
         let mut neighbours = Vec::new();
         for &parent in &parents {
-            if self.scope_of_parent(link, parent)? == Some(location.scope) {
+            if (self.scope_of_parent(link, parent)?)
+                .is_some_and(|it| it.shares_region_with(location.scope))
+            {
                 neighbours.push(parent);
             }
         }

@@ -8,6 +8,7 @@ use siding_store::{ColumnId, Document, Location, RowId, RowKey, ScopeId};
 use siding_values::{Error, Result, SqlState, error};
 
 use super::heirs::{Parent, is_under_nobody};
+use super::periods::Placing;
 use super::snapshot::Snapshot;
 use crate::derive::closing;
 use crate::errors::{concurrent, from_store, schema_moved};
@@ -51,17 +52,19 @@ pub(crate) struct Locator<'a> {
     pub is_alone: bool,
     /// Where a dump had the restored rows whose keys do not say where they belong.
     pub dumped: HashMap<RowKey, Location>,
+    pub placing: Placing,
     decoder: Option<Decoder>,
     depth: usize,
 }
 
 impl<'a> Locator<'a> {
     pub fn new(catalog: &'a Catalog, snapshot: &'a Snapshot, mut remembered: KnownParents) -> Self {
-        // A new parent that has a parent itself may have been given another id since.
+        // A new parent that has a parent or a period itself may have been given another id since.
         remembered.retain(|_, location| {
             let table = location.and_then(|it| catalog.table(it.parent?.table.0));
             table.is_none_or(|it| {
-                scopes::keys(it).next().is_none() || !snapshot.writes.contains_key(&it.oid)
+                (scopes::keys(it).next().is_none() && it.retention.is_none())
+                    || !snapshot.writes.contains_key(&it.oid)
             })
         });
         Self {
@@ -73,6 +76,7 @@ impl<'a> Locator<'a> {
             leaving: Vec::new(),
             is_alone: false,
             dumped: HashMap::default(),
+            placing: Placing::Write,
             decoder: None,
             depth: 0,
         }
@@ -105,12 +109,58 @@ impl<'a> Locator<'a> {
         {
             return Err(concurrent("move of a row to its scope"));
         }
-        self.if_allowed(table, seen, wanted)
+        let location = self.if_allowed(table, seen, wanted)?;
+        match table.retention_rule() {
+            Some((_, time))
+                if is_repointed || version.change(table.columns[time].storage.cell).is_some() =>
+            {
+                self.in_period(table, (id, version), seen, location)
+            }
+            _ => Ok(location),
+        }
+    }
+
+    /// Takes a row that its scope rule puts at `location` to the period for its time.
+    pub fn in_period(
+        &mut self,
+        table: &Arc<Table>,
+        (id, row): (RowId, &impl CellSource),
+        seen: &Document,
+        location: Location,
+    ) -> Result<Location> {
+        let rule = table.retention_rule();
+        let Some((rule, position)) = rule.filter(|_| location.scope.region_key().is_some()) else {
+            return Ok(location);
+        };
+        let (periods, stored) = (&self.snapshot.reader.periods, &self.snapshot.stored);
+        if let Some(due) = rule.due(&Decoder::new(table, &[position]).row(id, row)?[position])
+            && let Some(scope) =
+                periods.choose(stored, (location.scope, due), seen.scope(), self.placing)?
+        {
+            return Ok(Location { scope, ..location });
+        }
+        // Its time has become one that has no period, so it must not leave with the one that it is in.
+        if seen.location() == Some(location) && periods.is_period(stored, location.scope)? {
+            return Ok(self.by_rule(table, id, row, seen)?.unwrap_or(location));
+        }
+        Ok(location)
     }
 
     /// The same for a row that is closed, or whose table's rule the commit changes. `is_repointed` says whether the
     /// transaction has written a column that decides its scope.
     pub fn locate_afresh(
+        &mut self,
+        table: &Arc<Table>,
+        id: RowId,
+        row: &impl CellSource,
+        seen: &Document,
+        is_repointed: bool,
+    ) -> Result<Location> {
+        let location = self.region_afresh(table, id, row, seen, is_repointed)?;
+        self.in_period(table, (id, row), seen, location)
+    }
+
+    fn region_afresh(
         &mut self,
         table: &Arc<Table>,
         id: RowId,

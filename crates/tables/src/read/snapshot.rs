@@ -65,6 +65,7 @@ pub(crate) struct Reader {
     /// The tables that the transaction has locked other writers out of.
     pub lockouts: Mutex<Vec<Lockout>>,
     pub dismissed_updates: Mutex<DismissedUpdates>,
+    pub periods: super::periods::KnownPeriods,
     pub names: Mutex<BTreeMap<siding_store::NodeId, String>>,
 }
 

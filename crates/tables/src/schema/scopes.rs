@@ -205,8 +205,11 @@ pub(crate) fn is_misplaced(catalog: &Catalog, row: &mut LazyRow) -> bool {
         ScopeRule::Local => false,
         ScopeRule::Column(position) => {
             let value = &row.with(&[position])[position];
-            !value.is_null()
-                && location != Location::of(scope_of(value, &table.columns[position].data_type))
+            let is_in_region = || {
+                let region = scope_of(value, &table.columns[position].data_type);
+                location.parent.is_none() && location.scope.shares_region_with(region)
+            };
+            !value.is_null() && !is_in_region()
         }
         ScopeRule::Parent(_) => {
             let followed = location.parent.map(|row| row.table.0);

@@ -820,7 +820,7 @@ impl Running {
 
     /// A scope that this node may write in, that depots hold, and that few other nodes do.
     fn home_scope(&self, snapshot: &Snapshot) -> ScopeId {
-        let granted = self.member.as_ref().map(|member| &member.holdings);
+        let granted = self.member.as_ref().map(|member| member.scopes.holdings());
         match granted.map(|granted| granted.intersection(snapshot.holdings())) {
             Some(ScopeSet::Everything) => ScopeId::DEPOTS,
             Some(ScopeSet::Only(scopes)) => scopes.first().copied().unwrap_or(ScopeId::GLOBAL),

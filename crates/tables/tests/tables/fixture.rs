@@ -38,6 +38,7 @@ pub fn create_table(transaction: &Transaction, schema: Oid) -> Oid {
         priority: None,
         set_aside: None,
         partitioned: None,
+        retention: None,
         materialized: None,
         ignores_foreign_keys: false,
         replication: Default::default(),

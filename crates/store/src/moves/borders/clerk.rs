@@ -570,6 +570,9 @@ impl Clerk<'_> {
         scope: ScopeId,
         previews: &mut BTreeMap<ScopeId, Preview>,
     ) -> Result<bool> {
+        if self.borders.settled.contains(&scope) {
+            return Ok(false);
+        }
         let (mut writes, mut moves) = (Vec::new(), Moves::default());
         for found in self.change.now.heads(scope, WriterId::MIN..=WriterId::MAX) {
             let (writer, head) = found?;

@@ -112,6 +112,7 @@ impl Transaction {
             .require_no_departed_rows()
             .and_then(|()| self.run_deferred_checks())
             .and_then(|()| self.require_unambiguous_rules())
+            .and_then(|()| self.require_ageable_schema())
             .and_then(|()| self.place_private_rows())
             .and_then(|()| self.restate_rules())
             .and_then(|()| self.replace_masked_values_of_rescoped_tables())
@@ -377,6 +378,9 @@ impl Transaction {
         locator.is_alone = !rescoped.is_empty() && is_alone(self.database().store())?;
         locator.leaving = self.tables_that_need_no_answers(catalog, rescoped)?;
         locator.leaving.extend(&answered);
+        if locator.is_alone || (self.takes_early_children() && !self.has_peers()) {
+            locator.placing = crate::read::periods::Placing::Sort;
+        }
         locator.dumped = self.dumped_locations(catalog, &latest, rescoped)?;
         let closed_rows = ClosedRows {
             catalog,

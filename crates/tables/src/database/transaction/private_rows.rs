@@ -249,21 +249,23 @@ impl Transaction {
                 scope_then,
             } => match (*scope_then, self.scope_of_child(table, row)?) {
                 // The old scope is never sent the child's new values, nor the new scope its old ones.
-                (Some(then), Some(now)) if then != now => None,
+                (Some(then), Some(now)) if !then.shares_region_with(now) => None,
                 (then, now) => then.or(now),
             },
             Source::Unknown => None,
         };
-        Ok(scope.filter(|it| held.contains(it)))
+        Ok(scope.and_then(|scope| held.into_iter().find(|it| it.shares_region_with(scope))))
     }
 
-    /// Those that this tablet holds, and that not every node does.
+    /// The regions that this tablet holds.
     fn private_scopes(&self) -> Vec<ScopeId> {
         let stored = self.database().store().snapshot();
         let ScopeSet::Only(held) = stored.holdings() else {
             return Vec::new();
         };
-        let is_private = |it: &ScopeId| ![ScopeId::GLOBAL, ScopeId::LOCAL].contains(it);
+        let is_period = |it| self.reader.periods.is_period(&stored, it).unwrap_or(false);
+        let is_private =
+            |it: &ScopeId| ![ScopeId::GLOBAL, ScopeId::LOCAL].contains(it) && !is_period(*it);
         held.iter().copied().filter(is_private).collect()
     }
 }

@@ -57,6 +57,8 @@ pub(super) struct Rescoping {
     to_restate: Vec<Oid>,
     /// The unscoped tables that it has given their first mode, so that no row is kept private any more.
     pub published: Vec<Oid>,
+    /// The tables that it has given a retention rule, even if it has rolled that back.
+    pub aged: Vec<Oid>,
     /// Those in which it has kept a new row private.
     pub with_private_rows: std::collections::BTreeSet<Oid>,
     pub private_writes: Vec<super::private_rows::PrivateWrite>,
@@ -496,6 +498,12 @@ impl Transaction {
         roots.retain(|oid| has_rule(*oid) || state.rescoping.changed.contains(oid));
         let has_mode = |oid: &&Oid| catalog.table(**oid).is_some_and(|it| it.mode().is_some());
         roots.extend(state.rescoping.published.iter().filter(has_mode));
+        let is_aged = |oid: &&Oid| {
+            catalog
+                .table(**oid)
+                .is_some_and(|it| it.retention_rule().is_some())
+        };
+        roots.extend(state.rescoping.aged.iter().filter(is_aged));
         drop(state);
         if roots.is_empty() {
             return Vec::new();

@@ -205,6 +205,7 @@ impl Transaction {
             Some(location) => location.scope,
             None => self.likely_scope(table, values)?.unwrap_or(UNKNOWN),
         };
+        let scope = self.scope_of_new_row(table, values, scope)?;
         let row = self
             .database()
             .store()
@@ -285,6 +286,9 @@ impl Transaction {
             old: Some(&row.values),
             new: Some(values),
         };
+        if set.by_action.is_empty() {
+            self.allow_update_in_period(change, &row.version)?;
+        }
         let (mut changes, mut stand_ins) = (RowChanges::default(), Vec::new());
         if change.touches(scopes::deciding_columns(table)) {
             let location = self.locate(table, values, &mut changes.cells)?;

@@ -82,6 +82,8 @@ const OWN_RULE: ColumnId = ColumnId(45);
 /// A table's [`Priority`].
 const PRIORITY: ColumnId = ColumnId(52);
 const SET_ASIDE: ColumnId = ColumnId(53);
+/// A table's retention rule. Only a table that has had one has the cell.
+const RETENTION: ColumnId = ColumnId(70);
 /// An index's operators of exclusion.
 const EXCLUSION: ColumnId = ColumnId(55);
 /// A function's [`Aggregation`].
@@ -229,7 +231,7 @@ macro_rules! formats {
 
 formats! {
     0 Schema(Schema) { 32: name; }
-    1 Table(TableDefinition, merge, priority, replication, set_aside, partitioned) { 32: name; 33: schema; 34: scope, scope_options; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
+    1 Table(TableDefinition, merge, priority, replication, set_aside, partitioned, retention) { 32: name; 33: schema; 34: scope, scope_options; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
     2 Column(Column, merge) {
         32: name; 33: table; 34: number; 35: data_type; 36: collation; 37: not_null; 38: default; 39: identity;
         40: generated; 41: advice; 42: storage; 43: is_attachment;
@@ -361,6 +363,7 @@ pub(crate) fn encode(definition: &Definition) -> Cells {
             if table.partitioned.is_some() {
                 cells.insert(PARTITIONED, to_bytes(&table.partitioned));
             }
+            cells.extend(table.retention.as_ref().map(|it| (RETENTION, to_bytes(it))));
             if table.replication.mode == Some(Mode::Local) {
                 cells.insert(IS_LOCAL, Vec::new());
             }
@@ -483,6 +486,7 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
             table.priority = optional_field(cells, PRIORITY).flatten();
             table.partitioned = optional_field(cells, PARTITIONED).flatten();
             table.set_aside = optional_field(cells, SET_ASIDE).flatten();
+            table.retention = field(cells, RETENTION);
             // The other branch of a fork may have written a scope rule since.
             if cells.contains_key(&IS_LOCAL) {
                 (table.scope, table.replication.mode) = (ScopeRule::Local, Some(Mode::Local));

@@ -9,6 +9,7 @@ use siding_values::{Expr, Settings, Type, Value, cell};
 use super::{Expression, Oid, ViewQuery};
 use crate::schema::catalog::{ColumnAdvice, Replication, ScopeOptions, TableAdvice};
 use crate::schema::large::ByteUse;
+use crate::schema::retention::Retention;
 use crate::schema::sums::SumCells;
 use crate::schema::type_history::{Method, TypeHistory};
 
@@ -38,6 +39,8 @@ pub struct TableDefinition {
     pub set_aside: Option<String>,
     /// Set if it was imported from a partitioned table: the names of those partitions that had partitions of their own.
     pub partitioned: Option<Vec<String>>,
+    /// Set through [`Transaction::set_retention`](crate::Transaction::set_retention). Read it through `retention_rule`.
+    pub retention: Option<Retention>,
 }
 
 /// The rule that makes a table's transactions urgent.

@@ -1,0 +1,313 @@
+//! The fleet's *calendar*: which [periods](siding_crdt::Week) there are, and how far each region's have come.
+//!
+//! Invites and changes of scopes name only regions. Whoever holds a region also holds its periods, but a tablet only those that
+//! are not cut off. The head office takes each period through these steps:
+//!
+//! 1. It is *opened* for all regions, half a year before any row is due in it, so tablets hold it before it is written.
+//! 2. It is *closed* a week before it leaves. Tablets then write there no more, and each *answers* that it has heard.
+//! 3. It is *cut off* once they all have, or after two weeks. Those that have not are *overdue*.
+//!
+//! No row depends on the answers: a tablet hands a period over as it does any scope. They only spare it waits.
+//!
+//! ```text
+//! table      row             column             value
+//! CALENDAR   FLEET_ROW       PROGRESS           that of the regions that no member has held
+//!                            FIRST_OPENING + n  the first week of an opening whose last is n. None is ever taken back.
+//!            region          PROGRESS           Progress
+//! ANSWERS    node, region    ANSWER             the week up to which the node has heard that periods are closed
+//! ```
+//!
+//! An answer is in its region, so that it costs the other crews nothing. It is not signed.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use siding_store::{ColumnId, Dependency, NodeId, RowId, RowKey, ScopeId, ScopeSet, TableId, Week};
+
+use crate::layout::decode;
+use crate::{Result, Roster};
+
+/// It is signed as the membership is. Row 1 has the roll calls for scope rules.
+pub const CALENDAR: TableId = TableId(14);
+pub(crate) const FLEET_ROW: RowKey = RowKey {
+    table: CALENDAR,
+    row: RowId(2),
+};
+pub(crate) const PROGRESS: ColumnId = ColumnId(16);
+const FIRST_OPENING: u32 = 1 << 16;
+/// No honest opening has more weeks.
+pub(crate) const LONGEST_OPENING: u16 = 400;
+
+const ANSWERS: TableId = TableId(42);
+pub(crate) const ANSWER: ColumnId = ColumnId(16);
+
+/// In seconds. A roll call then goes on without those that have not answered.
+const ROLL_CALL_PATIENCE: i64 = 14 * 86_400;
+
+/// What holds for all regions.
+#[derive(Clone, Debug)]
+pub struct Calendar {
+    /// In order, and apart. There are gaps only where the head office has been down for long.
+    opened: Vec<RangeInclusive<Week>>,
+    pub usual: Progress,
+    /// Where the first opening was written.
+    pub beginning: Dependency,
+}
+
+/// How far one region's periods have come.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// `None` until the head office has found that a member holds it.
+    pub region: Option<ScopeId>,
+    /// The latest period that is closed, as all before it are.
+    pub closed: Week,
+    /// Likewise.
+    pub cut_off: Week,
+    /// Each `closed` beyond `cut_off`, with when it was reached, in seconds since 1970.
+    closings: Vec<(Week, i64)>,
+    /// The tablets that had not answered for `cut_off`. They are sent nothing more of the periods up to there.
+    pub overdue: BTreeSet<NodeId>,
+}
+
+/// A tablet's word that it writes no more in a region's periods up to `closed`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Answer {
+    pub closed: Week,
+    /// In microseconds since 1970.
+    pub given_at: u64,
+}
+
+impl Calendar {
+    /// The weeks of the periods from `first` on, in order.
+    pub fn weeks_from(&self, first: Week) -> impl Iterator<Item = Week> {
+        let openings = self.opened.iter();
+        openings.flat_map(move |it| (first.max(*it.start()).0..=it.end().0).map(Week))
+    }
+
+    pub fn last_opened(&self) -> Week {
+        self.opened.last().map_or(Week(0), |it| *it.end())
+    }
+
+    /// `None` unless `scope` is a period. `progress` is that of its region.
+    pub fn week_of(&self, scope: ScopeId, progress: &Progress) -> Option<Week> {
+        let week = scope.week();
+        let is_opened = self.opened.iter().any(|it| it.contains(&week));
+        (is_opened && scope.region_key().is_some() && progress.region != Some(scope))
+            .then_some(week)
+    }
+
+    /// `regions`, and for each its periods from the week that `first` gives.
+    fn expand(
+        &self,
+        regions: &ScopeSet,
+        mut first: impl FnMut(ScopeId) -> Result<Week>,
+    ) -> Result<ScopeSet> {
+        let ScopeSet::Only(regions) = regions else {
+            return Ok(ScopeSet::Everything);
+        };
+        let mut scopes = Vec::from_iter(regions.iter().copied());
+        for &region in regions {
+            scopes.extend(self.weeks_from(first(region)?).map(|it| region.period(it)));
+        }
+        Ok(ScopeSet::only(scopes))
+    }
+}
+
+impl Progress {
+    /// Every period up to that of this week has left.
+    pub(crate) fn as_of(now: i64) -> Self {
+        Self {
+            closed: Week::of(now),
+            cut_off: Week::of(now),
+            ..Self::default()
+        }
+    }
+
+    /// With the periods closed that are due for that at `now`, if there are any. Times are in seconds since 1970.
+    pub fn closing(&self, now: i64) -> Option<Self> {
+        let mut next = self.clone();
+        next.closed = Week::of(now).plus(1);
+        next.closings.push((next.closed, now));
+        (next.closed > self.closed).then_some(next)
+    }
+
+    /// Likewise with those cut off, given how far each of the region's tablets has answered. Those that are not `awaited` hold nothing up.
+    pub fn cutting_off(
+        &self,
+        now: i64,
+        answers: &[(NodeId, Week)],
+        is_awaited: impl Fn(NodeId) -> bool,
+    ) -> Option<Self> {
+        let due = self.closed.min(Week::of(now));
+        let awaited = answers.iter().filter(|it| it.1 < due && is_awaited(it.0));
+        let answered = awaited.map(|it| it.1).min().unwrap_or(due);
+        let mut next = self.clone();
+        next.cut_off = due.min(answered.max(self.waited_out(now)));
+        next.closings.retain(|(week, _)| *week > next.cut_off);
+        let silent = answers.iter().filter(|(_, week)| *week < next.cut_off);
+        next.overdue = silent.map(|(node, _)| *node).collect();
+        (next.cut_off > self.cut_off).then_some(next)
+    }
+
+    /// The latest period whose roll call waits for nobody any more.
+    pub fn waited_out(&self, now: i64) -> Week {
+        let closings = self.closings.iter();
+        let over = closings.filter(|(_, at)| now.saturating_sub(*at) >= ROLL_CALL_PATIENCE);
+        over.map(|(week, _)| *week).fold(self.cut_off, Week::max)
+    }
+}
+
+/// What a member's regions come to, with their periods.
+pub(crate) struct Holdings {
+    pub due: ScopeSet,
+    pub readable: ScopeSet,
+}
+
+impl Roster {
+    /// `None` until some table has been given a retention rule.
+    pub fn calendar(&self) -> Result<Option<Calendar>> {
+        if self.snapshot.row_count(CALENDAR) == 0 && !self.arriving.contains_key(&FLEET_ROW) {
+            return Ok(None);
+        }
+        let row = self.document(FLEET_ROW)?;
+        let (mut openings, mut beginning) = (Vec::new(), None);
+        for cell in row.columns() {
+            if let Some(last) = cell.column.0.checked_sub(FIRST_OPENING)
+                && let Ok(last) = u16::try_from(last)
+                && let Some(first) = decode::<Week>(&cell.value)
+                && last
+                    .checked_sub(first.0)
+                    .is_some_and(|it| it < LONGEST_OPENING)
+            {
+                openings.push((first, Week(last)));
+                let lane = (ScopeId::GLOBAL, cell.place.writer);
+                beginning.get_or_insert(Dependency::at(lane, cell.place.position));
+            }
+        }
+        openings.sort_unstable();
+        let mut opened = Vec::<RangeInclusive<Week>>::new();
+        for (first, last) in openings {
+            match opened.last_mut() {
+                Some(earlier) if first <= earlier.end().plus(1) => {
+                    *earlier = *earlier.start()..=last.max(*earlier.end());
+                }
+                _ => opened.push(first..=last),
+            }
+        }
+        let usual = row.value(PROGRESS).and_then(decode).unwrap_or_default();
+        Ok(beginning.map(|beginning| Calendar {
+            opened,
+            usual,
+            beginning,
+        }))
+    }
+
+    /// That of the region which `scope` is, or is a period of.
+    pub fn progress(&self, calendar: &Calendar, scope: ScopeId) -> Result<Progress> {
+        let stated = self
+            .document(region_row(scope))?
+            .value(PROGRESS)
+            .and_then(decode);
+        Ok(stated.unwrap_or_else(|| calendar.usual.clone()))
+    }
+
+    /// Only a node that holds `region` can tell.
+    pub fn answer(&self, node: NodeId, region: ScopeId) -> Result<Answer> {
+        let row = self.document(answer_row(node, region))?;
+        Ok(row
+            .cell(ANSWER)
+            .map_or_else(Answer::default, |cell| Answer {
+                closed: decode(&cell.value).unwrap_or_default(),
+                given_at: cell.version.time.micros,
+            }))
+    }
+
+    /// `regions` with the periods that a tablet of theirs is to hold.
+    pub fn with_present_periods(&self, regions: &ScopeSet) -> Result<ScopeSet> {
+        let Some(calendar) = self.calendar()? else {
+            return Ok(regions.clone());
+        };
+        calendar.expand(regions, |region| {
+            Ok(self.progress(&calendar, region)?.cut_off.plus(1))
+        })
+    }
+
+    /// Those of `tablet`, or with none those of a depot.
+    pub(crate) fn holdings(
+        &self,
+        calendar: Option<&Calendar>,
+        regions: &ScopeSet,
+        tablet: Option<NodeId>,
+    ) -> Result<Holdings> {
+        let (Some(calendar), Some(tablet)) = (calendar, tablet) else {
+            let due = with_all_periods(calendar, regions.clone())?;
+            let readable = due.clone();
+            return Ok(Holdings { due, readable });
+        };
+        let first_readable = |region| {
+            let progress = self.progress(calendar, region)?;
+            let is_overdue = progress.overdue.contains(&tablet);
+            Ok(if is_overdue {
+                progress.cut_off.plus(1)
+            } else {
+                Week(0)
+            })
+        };
+        Ok(Holdings {
+            due: self.with_present_periods(regions)?,
+            readable: calendar.expand(regions, first_readable)?,
+        })
+    }
+}
+
+/// With all the periods that they have had.
+pub(crate) fn with_all_periods(calendar: Option<&Calendar>, regions: ScopeSet) -> Result<ScopeSet> {
+    match calendar {
+        Some(calendar) => calendar.expand(&regions, |_| Ok(Week(0))),
+        None => Ok(regions),
+    }
+}
+
+pub(crate) fn opening_column(last: Week) -> ColumnId {
+    ColumnId(FIRST_OPENING + u32::from(last.0))
+}
+
+pub(crate) fn region_row(scope: ScopeId) -> RowKey {
+    let key = scope.region_key().unwrap_or_default();
+    RowKey::new(CALENDAR, RowId(1 << 64 | u128::from(key)))
+}
+
+pub(crate) fn answer_row(node: NodeId, region: ScopeId) -> RowKey {
+    let id = RowId::named(&[b"periods", &node.0, &region.0.to_be_bytes()]);
+    RowKey::new(ANSWERS, id.born_in(region))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: i64 = 86_400;
+    const EARLY: NodeId = NodeId([1; 32]);
+    const LATE: NodeId = NodeId([2; 32]);
+
+    #[test]
+    fn a_period_closes_a_week_before_it_leaves_and_waits_two_weeks_for_answers() {
+        let began = Week(3000).start();
+        let closed = Progress::as_of(began).closing(began + DAY).unwrap();
+        assert_eq!((closed.closed, closed.cut_off), (Week(3001), Week(3000)));
+        assert_eq!(closed.closing(began + 6 * DAY), None);
+
+        let all = [(EARLY, Week(3001)), (LATE, Week(3001))];
+        assert_eq!(closed.cutting_off(began + 6 * DAY, &all, |_| true), None);
+        let left = closed.cutting_off(began + 7 * DAY, &all, |_| true).unwrap();
+        assert_eq!((left.cut_off, left.overdue.len()), (Week(3001), 0));
+
+        let one = [(EARLY, Week(3001)), (LATE, Week(3000))];
+        assert_eq!(closed.cutting_off(began + 14 * DAY, &one, |_| true), None);
+        for (now, is_awaited) in [(began + 15 * DAY, true), (began + 7 * DAY, false)] {
+            let left = closed.cutting_off(now, &one, |_| is_awaited).unwrap();
+            assert_eq!((left.cut_off, left.overdue), (Week(3001), [LATE].into()));
+        }
+    }
+}

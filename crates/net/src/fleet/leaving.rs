@@ -1,0 +1,269 @@
+//! How a tablet lets go of the periods that are cut off. `members/src/calendar.rs` has the steps before that.
+//!
+//! A cut-off comes with a resync, whose later transactions depend on the last writes in that period. So the period *lingers*:
+//! the tablet goes on reading it until it is idle. It then has the same heads as its depot, and nothing to upload. It hands the
+//! period over as it does any scope, but only once all that it has there is [safe](super::safety).
+//!
+//! Nothing lingers while a batch is held back, since no peer may have the period any more. Nor does it on a tablet that is overdue.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use siding_members::{Calendar, Member, Roster};
+use siding_store::{Dependency, NodeRole, ScopeId, ScopeSet, Snapshot, WriterId};
+use tokio::time::timeout;
+
+use super::safety::{Effort, POLL_INTERVAL, Safety};
+use crate::Result;
+use crate::node::Node;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How soon the depots are asked again about a period that was not safe, at first and at most.
+const FIRST_REST: Duration = Duration::from_secs(2);
+const LONGEST_REST: Duration = Duration::from_secs(30);
+/// How long `siding.age_now()` waits for a drop.
+const DROP_PATIENCE: Duration = Duration::from_secs(60);
+
+/// What a tablet has decided about its periods in this run.
+#[derive(Default)]
+pub(crate) struct Leaving {
+    periods: Mutex<Periods>,
+    is_holding_back: AtomicBool,
+    /// Held throughout a review.
+    rest: Mutex<Option<Rest>>,
+}
+
+#[derive(Default)]
+struct Periods {
+    /// Those that linger no more.
+    let_go: BTreeSet<ScopeId>,
+    safe: BTreeSet<ScopeId>,
+}
+
+#[derive(Clone, Copy)]
+struct Rest {
+    until: Instant,
+    length: Duration,
+}
+
+/// The periods that `own` has stored and is not to hold, although it is to hold their regions.
+fn past_periods(own: &Member, snapshot: &Snapshot) -> BTreeSet<ScopeId> {
+    let ScopeSet::Only(stored) = snapshot.holdings() else {
+        return BTreeSet::new();
+    };
+    let is_past = |it: &ScopeId| !own.holdings.contains(*it) && own.holdings.has_region_of(*it);
+    stored.iter().copied().filter(is_past).collect()
+}
+
+impl Leaving {
+    /// Tells whether that is news.
+    pub fn set_holding_back(&self, is_holding_back: bool) -> bool {
+        self.is_holding_back
+            .swap(is_holding_back, Ordering::Relaxed)
+            != is_holding_back
+    }
+
+    /// `own.holdings`, and the periods that linger.
+    pub fn with_lingering(&self, own: &Member, snapshot: &Snapshot) -> ScopeSet {
+        let mut past = past_periods(own, snapshot);
+        if past.is_empty() || self.is_holding_back.load(Ordering::Relaxed) {
+            return own.holdings.clone();
+        }
+        let (periods, hidden) = (self.periods.lock(), snapshot.hidden_scopes());
+        past.retain(|it| {
+            own.readable.contains(*it) && !hidden.contains(it) && !periods.let_go.contains(it)
+        });
+        own.holdings.union(&ScopeSet::Only(past))
+    }
+
+    /// The periods that are not to be handed over yet.
+    pub fn not_known_safe(&self, own: &Member, snapshot: &Snapshot) -> BTreeSet<ScopeId> {
+        &past_periods(own, snapshot) - &self.periods.lock().safe
+    }
+}
+
+pub(crate) async fn keep_ageing(node: Arc<Node>) {
+    let mut reviews = node.wakers.reviewed.subscribe();
+    loop {
+        let mut may_retry = false;
+        if node.store.snapshot().row_count(siding_members::CALENDAR) > 0 && !node.is_depot(node.id)
+        {
+            let reviewed = node.blocking(|node| review(node, Effort::of(PATIENCE), false));
+            may_retry = reviewed.await.unwrap_or_else(|error| {
+                tracing::debug!(%error, "could not see to the periods that are leaving");
+                true
+            });
+        }
+        // Nothing here changes when another depot or a backup gets a write.
+        if may_retry && !node.connections().is_empty() {
+            _ = timeout(FIRST_REST, reviews.changed()).await;
+        } else {
+            _ = reviews.changed().await;
+        }
+    }
+}
+
+/// For `siding.age_now()`: does the same at once, and waits for the drop.
+pub(crate) fn age_now(node: &Arc<Node>, is_cancelled: &dyn Fn() -> bool) -> Result<()> {
+    let effort = Effort {
+        is_cancelled,
+        ..Effort::of(PATIENCE)
+    };
+    review(node, effort, true)?;
+    let (safe, began) = (
+        node.authority.leaving.periods.lock().safe.clone(),
+        Instant::now(),
+    );
+    while safe
+        .iter()
+        .any(|it| node.store.snapshot().holdings().contains(*it))
+        && hears_depot(node)
+        && began.elapsed() < DROP_PATIENCE
+        && !is_cancelled()
+    {
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+/// Answers the roll calls, and lets go of what it can. Tells whether any period is left that is not known to be safe.
+fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool> {
+    let leaving = &node.authority.leaving;
+    let mut rest = leaving.rest.lock();
+    let snapshot = node.store.snapshot();
+    let roster = Roster::new(&snapshot);
+    let own = node.authority.member(node.id);
+    let own = own.filter(|it| it.role() == NodeRole::Tablet && !node.store.needs_salvage());
+    let (Some(own), Some(calendar)) = (own, roster.calendar()?) else {
+        return Ok(false);
+    };
+    // A node that is catching up does not yet know all that it has written.
+    let is_catching_up = node.catch_up.waiting().is_some();
+    if !is_catching_up {
+        answer(node, &own, &snapshot, &calendar)?;
+    }
+
+    let past = past_periods(&own, &snapshot);
+    let mut periods = leaving.periods.lock();
+    periods.let_go.retain(|it| past.contains(it));
+    periods.safe.retain(|it| past.contains(it));
+    let doubtful = &past - &periods.safe;
+    drop(periods);
+    if doubtful.is_empty() || !is_idle(node) {
+        return Ok(!doubtful.is_empty());
+    }
+
+    node.store
+        .borders()
+        .set_settled(settled(node, &snapshot, &calendar, &past)?);
+    // Its mates have hidden or dropped them, and are to give the same results. After a salvage, logins wait for this.
+    if !hears_depot(node) || is_catching_up {
+        leaving.periods.lock().let_go.extend(&past);
+        node.replica.hide_scopes(past);
+    }
+    if !hears_depot(node) || rest.is_some_and(|it| Instant::now() < it.until && !ends_rest) {
+        return Ok(true);
+    }
+    let heads = heads_in(&snapshot, &doubtful)?;
+    if Safety::new(node, effort).risk_to_heads(&heads)?.is_some() {
+        let length = rest.map_or(FIRST_REST, |it| LONGEST_REST.min(2 * it.length));
+        let until = Instant::now() + length;
+        *rest = Some(Rest { until, length });
+        return Ok(true);
+    }
+    *rest = None;
+    // No write may come between the verdict and the drop. So first they are stopped, and then it is checked that none has come.
+    leaving.periods.lock().let_go.extend(&doubtful);
+    node.store
+        .set_writable(leaving.with_lingering(&own, &node.store.snapshot()));
+    let is_unchanged = heads_in(&node.store.snapshot(), &doubtful)? == heads;
+    if is_unchanged {
+        leaving.periods.lock().safe.extend(doubtful);
+    }
+    node.wakers.wake_all();
+    Ok(!is_unchanged)
+}
+
+fn answer(node: &Node, own: &Member, snapshot: &Snapshot, calendar: &Calendar) -> Result<()> {
+    let (roster, shown) = (Roster::new(snapshot), snapshot.shown_scopes());
+    for region in own.scopes.names().map(|name| ScopeId::named(name)) {
+        let progress = roster.progress(calendar, region)?;
+        let answered = roster.answer(node.id, region)?.closed;
+        if progress.closed > progress.cut_off.max(answered)
+            && shown.contains(region)
+            && own.holdings.contains(region)
+        {
+            node.membership.answer_roll_call(region, progress.closed)?;
+        }
+    }
+    Ok(())
+}
+
+/// Those of `periods` from which no row can move without this node's writes: the head office had those and every tablet's answer
+/// when it cut them off.
+fn settled(
+    node: &Node,
+    snapshot: &Snapshot,
+    calendar: &Calendar,
+    periods: &BTreeSet<ScopeId>,
+) -> Result<BTreeSet<ScopeId>> {
+    let (roster, mut settled) = (Roster::new(snapshot), BTreeSet::new());
+    for &period in periods {
+        let progress = roster.progress(calendar, period)?;
+        let Some(region) = progress.region.filter(|_| progress.overdue.is_empty()) else {
+            continue;
+        };
+        // A later answer would hide a delete that came after the one that counted, so this goes by the closing.
+        let answer = roster.answer(node.id, region)?;
+        let mut is_settled = answer.closed >= period.week() && period.week() <= progress.cut_off;
+        let left_at = period.week().start().saturating_mul(1_000_000) as u64;
+        for head in snapshot.heads(period, WriterId::MIN..=WriterId::MAX) {
+            let (_, head) = head?;
+            is_settled &=
+                head.origin.node != node.id || head.latest <= answer.given_at.min(left_at);
+        }
+        settled.extend(is_settled.then_some(period));
+    }
+    Ok(settled)
+}
+
+/// How far `snapshot` has each lane of these scopes.
+pub fn heads_in<'a>(
+    snapshot: &Snapshot,
+    scopes: impl IntoIterator<Item = &'a ScopeId>,
+) -> siding_store::Result<Vec<Dependency>> {
+    let mut heads = Vec::new();
+    for &scope in scopes {
+        for found in snapshot.heads(scope, WriterId::MIN..=WriterId::MAX) {
+            let (writer, head) = found?;
+            // A record of moves has no rows, and any depot writes it again.
+            if head.moves.record.is_none() {
+                heads.push(Dependency::at((scope, writer), head.position));
+            }
+        }
+    }
+    Ok(heads)
+}
+
+fn hears_depot(node: &Node) -> bool {
+    let connections = node.connections();
+    connections
+        .iter()
+        .any(|it| node.is_depot(it.peer) && !it.line.is_silent())
+}
+
+/// Whether it is in sync with a peer, which is a depot if it hears any, and no backlog is on its way.
+fn is_idle(node: &Node) -> bool {
+    let (needs_depot, mut is_in_sync) = (hears_depot(node), false);
+    for connection in node.connections().iter().filter(|it| !it.line.is_silent()) {
+        let status = connection.status();
+        if status.sending.is_some() || (status.receiving.is_some() && !status.holding_back) {
+            return false;
+        }
+        is_in_sync |= status.in_sync && (!needs_depot || node.is_depot(connection.peer));
+    }
+    is_in_sync
+}

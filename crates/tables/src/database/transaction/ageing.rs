@@ -1,0 +1,157 @@
+//! Setting a table's retention rule, and keeping a tablet's clients out of the periods that are closed.
+
+use std::sync::Arc;
+
+use siding_store::{ScopeId, TableId};
+use siding_values::{Result, Value, error};
+
+use super::Transaction;
+use super::rescoping::is_alone;
+use super::rows::Change;
+use crate::database::locks::{TableLock, Wait};
+use crate::errors::from_members;
+use crate::read::periods::Placing;
+use crate::schema::catalog::{Definition, Table, TableDefinition};
+use crate::schema::retention::{self, Retention};
+use crate::schema::row_version::RowVersion;
+use crate::schema::scopes::{self, lineage};
+
+/// In a fleet, the rows that a table has before its first rule are moved to their periods, and each leaves its values behind on
+/// the tablets for good.
+const EARLIER_ROWS_MAX: u64 = 20_000;
+
+impl Transaction {
+    /// Gives a table a rule. The commit takes the rows that it has to their periods.
+    pub fn set_retention(&self, table: &Table, rule: Retention) -> Result<()> {
+        if table.retention.as_ref() == Some(&rule) {
+            return Ok(());
+        }
+        let catalog = self.catalog();
+        let follows = |it: &&Arc<Table>| lineage(&catalog, it).any(|it| it.oid == table.oid);
+        let mut rows = 0;
+        for follower in catalog.tables().filter(follows) {
+            self.lock_table(follower.oid, TableLock::AccessExclusive, Wait::Block)?;
+            rows += self.stored().row_count(TableId(follower.oid));
+        }
+        if table.retention_rule().is_none()
+            && rows > EARLIER_ROWS_MAX
+            && !is_alone(self.database().store())?
+        {
+            let error = error!(
+                FEATURE_NOT_SUPPORTED,
+                "table \"{}\" and its scope children have more than {EARLIER_ROWS_MAX} rows, which cannot be made to age in a fleet",
+                table.name
+            );
+            return Err(error.with_hint(
+                "Set the rule when the table is created, or before any other node joins.",
+            ));
+        }
+        self.write_retention(table, rule)?;
+        self.state.lock().rescoping.aged.push(table.oid);
+        Ok(())
+    }
+
+    /// The rows that it has stay in their periods.
+    pub fn unset_retention(&self, table: &Table) -> Result<()> {
+        match table.retention.clone() {
+            Some(rule) => self.write_retention(table, rule.unset()),
+            None => self.require_schema_right(),
+        }
+    }
+
+    fn write_retention(&self, table: &Table, rule: Retention) -> Result<()> {
+        self.forget_parents();
+        self.write_definition(Definition::Table(TableDefinition {
+            retention: Some(rule),
+            ..table.definition.clone()
+        }))
+    }
+
+    /// Fails if the transaction's changes of the schema would have a row leave before one that refers to it.
+    pub(super) fn require_ageable_schema(&self) -> Result<()> {
+        // What a fork has broken must not stop all other changes.
+        if self.state.lock().definitions.is_empty()
+            || retention::require_no_referrers(&self.connection.0.catalog()).is_err()
+        {
+            return Ok(());
+        }
+        retention::require_no_referrers(&self.catalog())
+    }
+
+    /// Where a new row with these values is likely to end up, if its scope rule puts it in `scope`. Fails if that is closed.
+    pub(super) fn scope_of_new_row(
+        &self,
+        table: &Table,
+        values: &[Value],
+        scope: ScopeId,
+    ) -> Result<ScopeId> {
+        let mut period = None;
+        if let Some((rule, position)) = table.retention_rule()
+            && let Some(due) = rule.due(&values[position])
+        {
+            let periods = &self.reader.periods;
+            period = periods.choose(&self.stored(), (scope, due), None, Placing::Write)?;
+        }
+        if period.is_none() && scopes::keys(table).next().is_some() {
+            self.require_open_period(scope, || {
+                format!("add to table \"{}\" a child of a row", table.name)
+            })?;
+        }
+        Ok(period.unwrap_or(scope))
+    }
+
+    /// Fails if a statement's update is of a row in a closed period, or puts it under one. Deletes and referential actions
+    /// go ahead, since a row that stays may depend on them.
+    pub(super) fn allow_update_in_period(
+        &self,
+        change: Change,
+        version: &RowVersion,
+    ) -> Result<()> {
+        let table = change.table;
+        if self.stored().row_count(siding_members::CALENDAR) == 0 || table.is_temporary() {
+            return Ok(());
+        }
+        if let Some((_, position)) = table.retention_rule()
+            && change.touches(&[position])
+        {
+            self.forget_parents();
+        }
+        if version.base.is_some()
+            && let Some(scope) = version.seen()?.scope()
+        {
+            self.require_open_period(scope, || {
+                format!("update a row of table \"{}\"", table.name)
+            })?;
+        }
+        if let Some(new) = change.new
+            && scopes::keys(table).next().is_some()
+            && change.touches(scopes::deciding_columns(table))
+            && let Some(scope) = self.likely_scope(table, new)?
+        {
+            self.scope_of_new_row(table, new, scope)?;
+        }
+        Ok(())
+    }
+
+    fn require_open_period(&self, scope: ScopeId, what: impl FnOnce() -> String) -> Result<()> {
+        let stored = self.stored();
+        if !self.reader.periods.is_closed(&stored, scope)? {
+            return Ok(());
+        }
+        let own = siding_members::Roster::new(&stored)
+            .local()
+            .map_err(from_members)?;
+        // A region's own id can read as a closed week, until the head office has heard of the region.
+        if own.is_none_or(|it| it.role().is_depot() || it.scopes.holdings().contains(scope)) {
+            return Ok(());
+        }
+        let error = error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "cannot {} that is about to leave this tablet",
+            what()
+        );
+        Err(error.with_hint(
+            "The row is older than its retention rule keeps it. Make the change on a depot.",
+        ))
+    }
+}

@@ -1,0 +1,212 @@
+"""Weeks of work and faults on a fleet whose rows age, drawn from --seed. Every cell on every node is compared with a model.
+
+Each node writes a column of its own, only a row's author changes its time or deletes it, and only the head office changes a region.
+So the model knows every value. AGEING_WEEKS in the environment makes the run longer.
+"""
+import datetime
+import os
+import random
+import threading
+
+import psycopg
+from fleet import connect
+from rig import answer, case, errors, until
+from steps_ageing import Calendar, states
+from steps_sync import back_up, restore
+
+KEEP = datetime.timedelta(days=10)
+WRITERS = {"office": (3, 4), "near": (3,), "mate": (3,), "wide": (3, 4), "other": (4,)}
+OWN = ", ".join(f"by_{name} int" for name in WRITERS)
+SCHEMA = [f"CREATE TABLE assets (id int PRIMARY KEY, region int NOT NULL, {OWN})",
+          f"CREATE TABLE visits (id int PRIMARY KEY, region int NOT NULL, at timestamptz, total int, photo bytea, {OWN})",
+          f"CREATE TABLE readings (id int PRIMARY KEY, visit int NOT NULL REFERENCES visits, {OWN})",
+          f"CREATE TABLE exams (id int PRIMARY KEY, asset int NOT NULL REFERENCES assets, at timestamptz, {OWN})",
+          "CREATE TABLE pings (id int PRIMARY KEY, region int NOT NULL, at timestamptz)",
+          "CREATE TABLE pongs (id int PRIMARY KEY, region int NOT NULL, at timestamptz)",
+          *(f"SELECT siding.set_scope_column('{table}', 'region')" for table in ("assets", "visits", "pings", "pongs")),
+          "SELECT siding.set_scope_parent('readings', 'visit')", "SELECT siding.set_scope_parent('exams', 'asset')",
+          "SELECT siding.set_merge('visits', 'total', 'sum')", "SELECT siding.set_attachment('visits', 'photo')",
+          *(f"SELECT siding.set_retention('{table}', '{KEEP.days} days', 'at')" for table in ("visits", "exams", "pings"))]
+PARENTS = {"readings": ("visits", "visit"), "exams": ("assets", "asset")}
+# Each transaction writes a ping in a period, and a pong in its region.
+TORN = f"SELECT id FROM pings FULL JOIN pongs USING (id) WHERE pongs.at IS NULL OR (pings.at IS NULL AND pongs.at > now() - interval '{KEEP.days} days')"
+
+
+class Model:
+    def __init__(self):
+        self.tables = {"assets": {}, "visits": {}, "readings": {}, "exams": {}}
+        self.authors, self.settled = {}, {}
+
+    def parent(self, table, row):
+        parent, column = PARENTS[table]
+        return self.tables[parent][row[column]]
+
+    def region(self, table, row):
+        return (self.parent(table, row) if table in PARENTS else row)["region"]
+
+    def time(self, table, row):
+        return (self.parent(table, row) if table == "readings" else row).get("at")
+
+    def is_young(self, table, row, now):
+        return self.time(table, row) is None or self.time(table, row) > now - KEEP
+
+
+class Run:
+    def __init__(self, f):
+        self.f, self.random, self.model, self.clock = f, random.Random(f.opts.seed), Model(), Calendar(f)
+        self.keys, self.torn, self.is_over = iter(range(100, 10**9)), [], False
+        self.office = office = self.clock.office(*SCHEMA)
+        self.east = east = self.clock.add("east", [office], (3, 4), is_depot=True)
+        near = self.clock.add("near", [east], (3,), listens=True)
+        self.tablets = [near, self.clock.add("mate", [east, near], (3,)), self.clock.add("wide", [office], (3, 4)), self.clock.add("other", [east], (4,))]
+        with connect(office.port) as conn:
+            for key in range(8):
+                self.insert(conn, office, "assets", id=key, region=3 + key % 2)
+        f.settle()
+
+    def insert(self, conn, node, table, **row):
+        conn.execute(f"INSERT INTO {table} ({', '.join(row)}) VALUES ({', '.join(['%s'] * len(row))})", list(row.values()))
+        self.model.tables[table][row["id"]] = row
+        self.model.authors[row["id"]] = node.name
+
+    def update(self, conn, table, row, **values):
+        sets = ", ".join(f"{column} = %s" for column in values)
+        if conn.execute(f"UPDATE {table} SET {sets} WHERE id = {row['id']}", list(values.values())).rowcount:
+            row.update(values)
+
+    def act(self, conn, node, now):
+        """One transaction of any kind. A refusal is right only if its row, as this node has it, is old."""
+        draw, key, region = self.random.random(), next(self.keys), self.random.choice(WRITERS[node.name])
+        table = self.random.choice(list(self.model.tables))
+        shown = [key for key, in conn.execute(f"SELECT id FROM {table} ORDER BY id") if key in self.model.tables[table]]
+        row = self.model.tables[table][self.random.choice(shown)] if shown else None
+        is_own = row and self.model.authors[row["id"]] == node.name and table in ("visits", "exams")
+        try:
+            with conn.transaction():
+                conn.execute(f"INSERT INTO pings VALUES ({key}, {region}, now()); INSERT INTO pongs VALUES ({key}, {region}, now())")
+                if draw < 0.3 or not row:
+                    photo = self.random.randbytes(40_000) if draw < 0.05 else None
+                    self.insert(conn, node, "visits", id=key, region=region, at=now, total=0, photo=photo)
+                    self.insert(conn, node, "readings", id=next(self.keys), visit=key)
+                elif draw < 0.55 and table == "assets":
+                    self.insert(conn, node, "exams", id=key, asset=row["id"], at=now)
+                elif draw < 0.45 and table == "visits":
+                    self.insert(conn, node, "readings", id=key, visit=row["id"])
+                elif draw < 0.6 and table == "visits":
+                    row["total"] += conn.execute(f"UPDATE visits SET total = total + 1 WHERE id = {row['id']}").rowcount
+                elif draw < 0.7 and is_own:
+                    self.update(conn, table, row, at=now if draw < 0.68 else None)
+                elif draw < 0.75 and is_own and table == "exams":
+                    if conn.execute(f"DELETE FROM exams WHERE id = {row['id']}").rowcount:
+                        del self.model.tables[table][row["id"]]
+                elif draw > 0.85 and node is self.office and table in ("assets", "visits"):
+                    self.update(conn, table, row, region=7 - row["region"])
+                else:
+                    self.update(conn, table, row, **{f"by_{node.name}": key})
+        except psycopg.Error as error:
+            source = {"readings": f"visits WHERE id = {row and row.get('visit')}"}.get(table, f"{table} WHERE id = {row and row['id']}")
+            is_old = table != "assets" and not conn.execute(f"SELECT FROM {source} AND at > now() - interval '{KEEP.days} days'").rowcount
+            # A merge may have taken the row away since it was drawn.
+            is_gone = row and not conn.execute(f"SELECT FROM {table} WHERE id = {row['id']}").rowcount
+            self.f.require((error.sqlstate == "55000" and is_old and node is not self.office) or is_gone, f"writable: {node.name}, {table}, {row}: {error}")
+
+    def watch(self, node):
+        while not self.is_over:
+            try:
+                with connect(node.port) as conn:
+                    until(lambda conn=conn: self.torn.extend((node.name, key) for key, in conn.execute(TORN)) or self.is_over, 600, 0.05)
+            except psycopg.Error:
+                until(lambda: self.is_over, 0.2)
+
+    def faults_in(self, node, is_aged):
+        """Rows that it shows wrongly, lacks though they are young, or has though `is_aged` says that they must have left."""
+        now, faults = self.clock.now(), []
+        with connect(node.port) as conn, conn.transaction():
+            conn.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+            for table, rows in self.model.tables.items():
+                columns = "*" if table != "visits" or node in (self.office, self.east) else f"id, region, at, total, {OWN.replace(' int', '')}"
+                cursor = conn.execute(f"SELECT {columns} FROM {table}")
+                shown = {values[0]: dict(zip((it.name for it in cursor.description), values)) for values in cursor}
+                faults += [("wrong", table, row) for key, row in shown.items() if key not in rows or any(rows[key].get(c) != v for c, v in row.items())]
+                for key, row in rows.items():
+                    is_held = self.model.region(table, row) in (node.scopes or (3, 4))
+                    if key not in shown and is_held and (node not in self.tablets or self.model.is_young(table, row, now)):
+                        faults.append(("missing", table, key))
+                    elif key in shown and (not is_held or (node in self.tablets and is_aged(self.model.time(table, row)))):
+                        faults.append(("left over", table, key))
+        return faults
+
+    def check(self, nodes, is_aged=lambda _: False):
+        for node in nodes:
+            def faults(node=node):
+                try:
+                    return self.faults_in(node, is_aged)
+                except psycopg.Error as error:
+                    return [error]
+            until(lambda: not faults(), 60, 0.3)
+            self.f.require(not (found := faults()), f"cells: {node.name} has {len(found)} faults, {str(found[:3])[:600]}; {states(node)}; {errors(node)}")
+
+    def week(self, away):
+        """`away` has the weeks for which each tablet has yet to stay offline."""
+        f, office = self.f, self.office
+        for tablet in self.tablets:
+            if self.random.random() < 0.7 or away[tablet]:
+                tablet.cut()
+        for node in [office, *self.tablets]:
+            with connect(node.port) as conn:
+                for _ in range(12):
+                    self.act(conn, node, self.clock.now())
+        self.clock.pass_days(self.random.choice([7, 7, 7, 3, 16]))
+        f.sync(self.east)
+        fault = self.random.choice(["none", "none", "down", "kill", "restore"])
+        if fault == "down":
+            office.stop()
+        else:
+            office.rows("SELECT siding.age_now()")
+        present = [tablet for tablet in self.tablets if not away[tablet]]
+        for tablet in present:
+            tablet.heal()
+            tablet.rows("SELECT siding.sync_now()")
+        if fault == "kill":
+            self.random.choice([office, self.east, *present]).kill()
+        elif fault == "restore":
+            # The regional depot has every client's write, but may lack the step that was just taken.
+            restore(f, office)
+        for node in f.nodes:
+            node.proc.poll() is None or node.start()
+        f.sync(self.east, *present)
+        self.random.random() < 0.5 and back_up(f, office)
+        for tablet in self.tablets:
+            away[tablet] = max(0, away[tablet] - 1) or self.random.choice([0] * 8 + [1, 4])
+
+    def reunite(self):
+        for tablet in self.tablets:
+            tablet.heal()
+            tablet.rows("SELECT siding.sync_now()")
+        self.clock.age(self.office, self.east, *self.tablets, backs_up=False)
+        self.check(self.f.nodes)
+
+
+@case("held")
+def ageing_loses_and_tears_nothing_among_faults(f):
+    run = Run(f)
+    back_up(f, run.office)
+    watchers = [threading.Thread(target=run.watch, args=(node,), daemon=True) for node in [run.east, *run.tablets]]
+    for watcher in watchers:
+        watcher.start()
+    try:
+        away = dict.fromkeys(run.tablets, 0)
+        for week in range(1, int(os.environ.get("AGEING_WEEKS", 10)) + 1):
+            run.week(away)
+            if week % 10 == 0:
+                run.reunite()
+        run.reunite()
+        run.clock.pass_days(KEEP.days + 14)
+        run.reunite()
+        run.check(run.tablets, lambda time: time is not None)
+    finally:
+        run.is_over = True
+    f.expect(not run.torn, f"whole: {sorted(set(run.torn))[:5]}")
+    for node in f.nodes:
+        listed = answer(node, "SELECT kind, table_name FROM siding.conflicts WHERE table_name <> 'exams' OR kind = 'foreign_key'")
+        f.expect(not listed and not node.rows("SELECT * FROM siding.check()"), f"sound: {node.name} lists {listed[:3]}")
