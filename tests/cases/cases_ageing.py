@@ -106,6 +106,7 @@ def an_overdue_tablet_delivers_late_work_and_keeps_it_until_that_is_safe(f):
 def a_weekly_resync_is_never_held_back_and_uploads_only_its_own_work(f):
     """The mate and the office overwrite rows of the oldest period just before it is cut off."""
     clock, office, near, weekly = crew(f, "near", "weekly")
+    seen = []
     for week in range(1, 8):
         weekly.stop()
         near.rows(f"{work(week * 10)}; INSERT INTO readings SELECT i, {week * 10} FROM generate_series({week}000, {week}999) i")
@@ -114,12 +115,15 @@ def a_weekly_resync_is_never_held_back_and_uploads_only_its_own_work(f):
         clock.pass_days(7)
         clock.age(office, near)
         weekly.start()
+        link = "SELECT coalesce(bool_or(held_back), false), coalesce(bool_or(in_sync), false) FROM siding.peers"
+        with fleet.connect(weekly.port) as conn:
+            until(lambda conn=conn: seen.append(conn.execute(link).fetchone()) or seen[-1][1], 60, 0.001)
         f.sync(weekly)
         weekly.rows("SELECT siding.age_now()")
         f.sync(weekly)
         sent = weekly.one("SELECT sum(rows_sent) FROM siding.peers")
         f.expect(sent < 10, f"upload: {sent} rows in week {week}")
-    f.expect("held back" not in weekly.dir.with_suffix(".log").read_text(), "held: see the log")
+    f.expect(not any(is_held for is_held, _ in seen), "held: a batch was held back")
     f.expect(answer(weekly, "SELECT min(id) > 10 FROM visits") == [("t",)], f"left: {states(weekly)}")
     f.agree([near, weekly], [ROWS])
 
@@ -213,7 +217,7 @@ def dumps_backups_and_seeds_carry_the_rule(f):
     f.expect(("visits", "retention", "21 days, time_column => 'at'") in rules, f"listed: {rules}")
 
     copy = clock.add("copy")
-    env = {**os.environ, "PGPASSWORD": fleet.PASSWORD, "PGHOST": "127.0.0.1", "PGUSER": "postgres", "PGDATABASE": office.one("SELECT current_database()")}
+    env = {**os.environ, "PGPASSWORD": fleet.PASSWORD, "PGHOST": "127.0.0.1", "PGDATABASE": office.one("SELECT current_database()")}
     env["PGUSER"] = office.one("SELECT current_user")
     dump = subprocess.run(["pg_dump", "-p", str(office.port)], env=env, capture_output=True, check=True).stdout
     subprocess.run(["psql", "-qv", "ON_ERROR_STOP=1", "-p", str(copy.port)], input=dump, env=env, capture_output=True, check=True)

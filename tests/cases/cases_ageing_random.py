@@ -18,7 +18,7 @@ KEEP = datetime.timedelta(days=10)
 WRITERS = {"office": (3, 4), "near": (3,), "mate": (3,), "wide": (3, 4), "other": (4,)}
 OWN = ", ".join(f"by_{name} int" for name in WRITERS)
 SCHEMA = [f"CREATE TABLE assets (id int PRIMARY KEY, region int NOT NULL, {OWN})",
-          f"CREATE TABLE visits (id int PRIMARY KEY, region int NOT NULL, at timestamptz, total int, photo bytea, {OWN})",
+          f"CREATE TABLE visits (id int PRIMARY KEY, region int NOT NULL, at timestamptz, total int NOT NULL, photo bytea, {OWN})",
           f"CREATE TABLE readings (id int PRIMARY KEY, visit int NOT NULL REFERENCES visits, {OWN})",
           f"CREATE TABLE exams (id int PRIMARY KEY, asset int NOT NULL REFERENCES assets, at timestamptz, {OWN})",
           "CREATE TABLE pings (id int PRIMARY KEY, region int NOT NULL, at timestamptz)",

@@ -29,9 +29,8 @@ pub const UNIQUE_TABLE: TableId = TableId(TABLE.0 + 7);
 pub const VALUE: ColumnId = ColumnId::FIRST_USER;
 
 /// Scopes are named by a letter, and `*` is the global one.
-pub fn scope(name: char) -> ScopeId {
-    if name == '*' {
-        ScopeId::GLOBAL
+pub fn scope(name: char) -> ScopeId { if name == '*' { ScopeId::GLOBAL } else if name != 'a' && ARE_PERIODS.get() {
+        scope('a').period(siding_store::Week(3000 + name as u16))
     } else {
         ScopeId::named(&name.to_string())
     }
@@ -44,6 +43,11 @@ pub fn holdings(names: &str) -> ScopeSet {
     } else {
         ScopeSet::only(names.chars().map(scope))
     }
+}
+
+thread_local! {
+    /// Whether the scopes from `b` on are periods of the region `a`.
+    pub static ARE_PERIODS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 
 pub type Positions = BTreeMap<(ScopeId, WriterId), Seq>;
@@ -282,7 +286,7 @@ impl Fleet {
             granted: self.granted.clone(),
             regional_depots: self.regional_depots.clone(),
             regional_depot: Mutex::new(None),
-            census: Mutex::new(None),
+            census: Mutex::new(None), to_keep: Mutex::default(),
             levels: self.levels.clone(),
         });
         let staging_directory = self.folder(node).join("staging");
