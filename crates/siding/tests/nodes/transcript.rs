@@ -86,6 +86,7 @@ pages!(
     the_manual_on_moving_in: "moving-in.md",
     the_manual_on_replication: "replication.md",
     the_manual_on_schema: "schema.md",
+    the_manual_on_ageing: "ageing.md",
     the_manual_on_scoping: "scoping.md",
     the_manual_on_text: "text.md",
     the_manual_on_urgent: "urgent.md",

@@ -29,7 +29,10 @@ pub const UNIQUE_TABLE: TableId = TableId(TABLE.0 + 7);
 pub const VALUE: ColumnId = ColumnId::FIRST_USER;
 
 /// Scopes are named by a letter, and `*` is the global one.
-pub fn scope(name: char) -> ScopeId { if name == '*' { ScopeId::GLOBAL } else if name != 'a' && ARE_PERIODS.get() {
+pub fn scope(name: char) -> ScopeId {
+    if name == '*' {
+        ScopeId::GLOBAL
+    } else if name != 'a' && ARE_PERIODS.get() {
         scope('a').period(siding_store::Week(3000 + name as u16))
     } else {
         ScopeId::named(&name.to_string())
@@ -286,7 +289,8 @@ impl Fleet {
             granted: self.granted.clone(),
             regional_depots: self.regional_depots.clone(),
             regional_depot: Mutex::new(None),
-            census: Mutex::new(None), to_keep: Mutex::default(),
+            census: Mutex::new(None),
+            to_keep: Mutex::default(),
             levels: self.levels.clone(),
         });
         let staging_directory = self.folder(node).join("staging");

@@ -35,8 +35,8 @@ pub struct Membership {
     pub regional_depot: Mutex<Option<(NodeId, Weak<Store>)>>,
     /// What this node has heard of the depots, in the runs that have placement.
     pub census: Mutex<Option<Census>>,
-/// The periods that are not to be handed over yet.
-pub to_keep: Mutex<BTreeSet<ScopeId>>,
+    /// The periods that are not to be handed over yet.
+    pub to_keep: Mutex<BTreeSet<ScopeId>>,
     pub levels: Levels,
 }
 
@@ -92,9 +92,11 @@ impl Authority for Membership {
             .is_none_or(|it| it.has_enough_copies(scope, takers))
     }
 
-    fn scopes_to_keep(&self) -> BTreeSet<ScopeId> { self.to_keep.lock().clone() }
+    fn scopes_to_keep(&self) -> BTreeSet<ScopeId> {
+        self.to_keep.lock().clone()
+    }
 
-fn members(&self) -> Vec<(NodeId, ScopeSet)> {
+    fn members(&self) -> Vec<(NodeId, ScopeSet)> {
         // The old key of a depot that was emptied is in no census.
         let (census, depots) = (self.census.lock(), self.regional_depots.lock());
         let is_replaced = |node| {

@@ -70,8 +70,13 @@ impl Simulation {
         for node in 0..NODES.len() {
             let snapshot = self.fleet.store(node).snapshot();
             if !snapshot.holdings().contains(scope('e')) {
-                let half = self.ledger.find_shown_without(&snapshot, &['b', 'c'].map(scope));
-                assert_eq!(half, None, "on node {node}, which has yet to gain the periods");
+                let half = self
+                    .ledger
+                    .find_shown_without(&snapshot, &['b', 'c'].map(scope));
+                assert_eq!(
+                    half, None,
+                    "on node {node}, which has yet to gain the periods"
+                );
             }
         }
     }
