@@ -12,7 +12,7 @@ from steps_region import JOBS, calls, head_office, holders, is_placed, regional,
 from steps_store import log
 
 SCHEMA = [TABLE, SCOPE, ATTACH]
-FEATURES = "SELECT name, is_enabled, waiting_for FROM siding.features"
+FEATURES = "SELECT name, is_enabled, waiting_for FROM siding.features WHERE name = 'test_feature'"
 ENABLE = "SELECT siding.enable_feature('test_feature')"
 FIRST_USE = "SELECT siding.use_test_feature()"
 # It only bounds a failure.

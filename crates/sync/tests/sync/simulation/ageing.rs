@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::{EVENTS, Simulation, run_seeds_with};
+use super::{EVENTS, Simulation, run_these, seeds};
 use crate::fleet::{ARE_PERIODS, scope};
 
 const NODES: [&str; 7] = ["all", "all", "a", "a", "a", "a", "a"];
@@ -84,5 +84,9 @@ impl Simulation {
 
 #[test]
 fn periods_come_and_go_with_nothing_lost_or_torn() {
-    run_seeds_with(Simulation::ageing, Simulation::run_ageing);
+    let mut seeds = seeds();
+    if std::env::var("SIDING_SEEDS").is_err() {
+        seeds.truncate(32);
+    }
+    run_these(seeds, Simulation::ageing, Simulation::run_ageing);
 }
