@@ -14,11 +14,13 @@ use crate::layout;
 use crate::membership::Change;
 use crate::{Error, Member, Membership, Result, Roster, listed};
 
+/// Periods, and the calendar that says who holds them.
+pub const AGEING: &str = "ageing";
 pub const ROLES_FEATURE: &str = "roles";
 pub const TEST_FEATURE: &str = "test_feature";
 
 /// The name and the level of each. A release that adds one raises [`Levels::THIS_RELEASE`].
-const FEATURES: &[(&str, Level)] = &[(ROLES_FEATURE, Level::SECOND), (TEST_FEATURE, Level::TEST)];
+const FEATURES: &[(&str, Level)] = &[(AGEING, Level::SECOND), (ROLES_FEATURE, Level::SECOND), (TEST_FEATURE, Level::TEST)];
 
 /// The later release that a test has this process pose as.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,6 +90,12 @@ impl Roster {
             features.extend(Feature::stated_in(key, document.cells()));
         }
         Ok(features)
+    }
+}
+
+impl Change {
+    pub(crate) fn enable(&mut self, feature: &Feature) {
+        self.state(feature.row(), Feature::STATEMENT, feature);
     }
 }
 
@@ -161,7 +169,7 @@ impl Membership {
 
     pub(crate) fn enable(&self, feature: &Feature) -> Result<()> {
         let mut change = Change::default();
-        change.state(feature.row(), Feature::STATEMENT, feature);
+        change.enable(feature);
         self.commit(change)
     }
 

@@ -16,7 +16,7 @@ use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
 use crate::depot::{CopyPolicy, StatedPolicy};
 use crate::directory::Directory;
-use crate::features::KeptFeatures;
+use crate::features::{KeptFeatures, known_features};
 use crate::head_office::LastFullDepot;
 use crate::lapse::{Relinquishment, Standing};
 use crate::latecomers::admission_column;
@@ -96,7 +96,7 @@ impl Membership {
         Ok(directory)
     }
 
-    /// Founds a fleet on an empty store, with all features of this release.
+    /// Founds a fleet on an empty store, with all of this release's features.
     pub fn found(&self, name: &str) -> Result<()> {
         let (node, now) = (self.store.node(), self.now());
         let (fleet, scopes, rights) = (fleet_of(node), Scopes::Everything, Rights::ALL);
@@ -115,9 +115,7 @@ impl Membership {
         self.store.enrol(fleet, Scopes::Everything.holdings())?;
         let mut change = Change::default();
         change.enrol(&certificate, Kind::Vouched);
-        for feature in crate::known_features().filter(|it| it.name != crate::TEST_FEATURE) {
-            change.state(feature.row(), crate::Feature::STATEMENT, &feature);
-        }
+        known_features().for_each(|feature| change.enable(&feature));
         change.enrolment = Some(Enrolment {
             certificate,
             witness: None,
@@ -144,7 +142,7 @@ impl Membership {
             && snapshot.fleet() == invite.fleet()
         {
             let (seeded, offered) = (snapshot.holdings(), certificate.offer().scopes.holdings());
-            if offered.union(seeded) != offered {
+            if seeded.in_regions_of(&offered) != *seeded {
                 return Err(Error::Invalid(
                     "the folder's seed has scopes that the invite lacks; use a seed of the invite's scopes",
                 ));
@@ -787,8 +785,7 @@ impl Membership {
         let rights_ever = history
             .warrants()
             .fold(own.rights, |all, warrant| all.union(warrant.rights()));
-        let has_lost = own.ever_held != *own.placeable.as_ref().unwrap_or(&own.holdings)
-            || rights_ever != own.rights;
+        let has_lost = own.ever_held != own.lasting || rights_ever != own.rights;
         if !has_lost || own.holdings.union(roster.snapshot.holdings()) != own.holdings {
             return Ok(None);
         }
@@ -920,8 +917,12 @@ impl Change {
     }
 
     pub(crate) fn replace(&mut self, node: NodeId, column: ColumnId, statement: &impl Serialize) {
-        self.state(node_row(node), column, statement);
-        self.replaced.insert((node_row(node), column));
+        self.restate(node_row(node), column, statement);
+    }
+
+    pub(crate) fn restate(&mut self, row: RowKey, column: ColumnId, statement: &impl Serialize) {
+        self.state(row, column, statement);
+        self.replaced.insert((row, column));
     }
 
     /// It replaces an earlier order, whose signer may have been revoked since.

@@ -489,8 +489,10 @@ impl Runner {
             .and_then(<[_]>::first)
             .map_or(Type::TEXT, |column| column.ty.clone());
         self.check_sees_all_rows(&plan)?;
-        self.session.totals.note_plan(&plan);
+        let totals = &self.session.totals;
+        totals.note_plan(&plan);
         self.trace_plan(&plan)?;
+        totals.note_branches(&plan, |it| plan.reads_operand(self, inputs.values, it));
         Ok((plan.evaluate(self, inputs.values, || self.snapshot())?, ty))
     }
 }

@@ -65,6 +65,7 @@ impl Runner {
             priority: None,
             set_aside: None,
             partitioned: None,
+            retention: None,
             advice: TableAdvice {
                 unlogged: persistence == Persistence::Unlogged,
                 ..TableAdvice::default()
@@ -437,6 +438,7 @@ impl Runner {
                     new: None,
                     old_table: &[],
                     new_table: &[],
+                    sums: &[],
                 };
                 self.fire_as(firing, "TRUNCATE")?;
             }

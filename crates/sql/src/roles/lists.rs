@@ -147,13 +147,13 @@ impl Runner {
         read: &VirtualRead,
     ) -> Option<Result<VirtualCursor>> {
         let Some((name, width)) = self.list_to_sift(relation) else {
-            return administration::open(relation, snapshot, read);
+            return administration::open(self, relation, snapshot, read);
         };
         let (authority, catalog) = (self.authority(), self.catalog());
         let has_policies = catalog.tables().any(|it| authority.is_subject_to_policies(it.oid));
         if has_policies && ABOUT_PRESENT_ROWS.contains(&name) {
             let wanted = &[read.wanted, &[ROW_DATA]].concat();
-            let all = administration::open(relation, snapshot, &VirtualRead { wanted, ..*read })?;
+            let all = administration::open(self, relation, snapshot, &VirtualRead { wanted, ..*read })?;
             let shown = all.and_then(|mut next| {
                 self.sifted(std::iter::from_fn(|| next().transpose()), width)
             });
@@ -162,7 +162,7 @@ impl Runner {
                 Box::new(move || Ok(rows.next())) as _
             }));
         }
-        let all = administration::open(relation, snapshot, read)?;
+        let all = administration::open(self, relation, snapshot, read)?;
         let is_shown = move |entry: &Vec<Value>| {
             as_oid(&entry[width])
                 .is_none_or(|table| authority.sight_of(table, &catalog) == FeedSight::Everything)

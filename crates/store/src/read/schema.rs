@@ -44,6 +44,11 @@ pub trait Schema: Any + Send + Sync {
         Some(Vec::new())
     }
 
+    /// Whether today's updates of this cell are kept if they lose.
+    fn keeps_losing_updates(&self, _table: TableId, _column: ColumnId) -> bool {
+        false
+    }
+
     /// A number by which deleted rows of `table` must be put back in order, if their order matters.
     fn seniority(&self, _table: TableId, _row: &Document) -> Option<u64> {
         None
@@ -87,6 +92,11 @@ pub trait Schema: Any + Send + Sync {
 
     /// Whether the rows of `table` belong in scopes.
     fn is_scoped(&self, _table: TableId) -> bool {
+        false
+    }
+
+    /// Whether the table's rows may be in other periods than their parents. They then follow those only to other regions.
+    fn has_own_periods(&self, _table: TableId) -> bool {
         false
     }
 

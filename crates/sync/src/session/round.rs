@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use siding_crdt::{Feature, Level};
-use siding_store::{NodeId, NodeRole, ScopeSet, Snapshot, Store, without_hidden};
+use siding_store::{ComparedHeads, NodeId, NodeRole, ScopeSet, Snapshot, Store, without_hidden};
 
 use crate::authority::scopes_of_visitor;
 use crate::error::{Error, Result};
@@ -70,7 +70,10 @@ impl Permissions {
                 .ok_or_else(|| Error::Forbidden(format!("{who} is not a member")))
         };
         let (mut ours, theirs) = (rights(&store.node(), "this node")?, rights(peer, "it")?);
-        let shared = ours.read.intersection(&theirs.read);
+        let shared = ours
+            .read
+            .intersection(&theirs.read)
+            .intersection(&authority.due_scopes(peer));
         let mut awaited = replica.wants.scopes_to_carry.lock().clone();
         awaited.retain(|(scope, _)| ours.read.contains(*scope));
         let snapshot = store.snapshot();
@@ -97,7 +100,10 @@ impl Permissions {
             .intersection(&theirs.write);
         let peer_may_go_back = authority.may_go_back(peer);
         let outgoing = ScopeSet::Only(replica.outgoing_scopes(&snapshot));
-        let mut keep = ours.read.union(&outgoing);
+        let mut keep = ours
+            .read
+            .union(&outgoing)
+            .union(&ScopeSet::Only(authority.scopes_to_keep()));
         if !is_peer_trusted {
             keep = keep.union(&ScopeSet::Only(hidden.clone()));
         }
@@ -469,6 +475,11 @@ impl Round {
             let owed = owed.into_iter();
             let owed = owed.map(|(point, theirs)| ((point.scope, point.place.writer), theirs));
             let mut owed = BTreeMap::from_iter(owed);
+            self.receiver.first_batch.note_comparison(ComparedHeads {
+                sequence: shared.snapshot.sequence(),
+                scopes: self.scopes.clone(),
+                behind: owed.clone(),
+            });
             let mut resumed = VecDeque::new();
             if let Some(resumption) = self.resumption.take() {
                 resumption.correct(&mut owed, &shared.snapshot)?;
