@@ -72,6 +72,10 @@ pub(crate) fn steps(dump: &str) -> Vec<Step> {
         let statements = siding_syntax::parse(body).map_or_else(
             |_| vec![body],
             |parsed| {
+                // A grant by another than the owner stands between a SET and a RESET of the session's user.
+                if kind == "ACL" && body.contains("\nSET SESSION AUTHORIZATION ") {
+                    return vec![body];
+                }
                 parsed
                     .into_iter()
                     .map(|statement| &body[statement.span])
@@ -81,7 +85,7 @@ pub(crate) fn steps(dump: &str) -> Vec<Step> {
         for sql in statements
             .into_iter()
             .map(without_comments)
-            .filter(|sql| !sql.starts_with("SET "))
+            .filter(|sql| !sql.starts_with("SET ") || sql.starts_with("SET SESSION AUTHORIZATION "))
         {
             // A partitioned table becomes a plain one.
             let sql = match kind {

@@ -7,6 +7,7 @@
 //! ```text
 //! source.rs     the snapshot, the catalogs and the rows
 //! dump.rs       pg_dump's text, as single statements
+//! roles.rs      the roles, which no dump has
 //! partitions.rs what stands for the partitions of a table
 //! scopes.rs     the scope rules, and the order of tables that they call for
 //! rehearsal.rs  what the node refuses, and what will differ
@@ -18,6 +19,7 @@ mod causes;
 mod dump;
 mod partitions;
 mod rehearsal;
+mod roles;
 mod rows;
 mod scopes;
 mod source;
@@ -77,9 +79,20 @@ impl Import {
         let mut target = Target::connect(&options.to)?;
         let (source, mut tables) = Source::open(&options.from)?;
         let rules = Rules::new(&options, &source, &tables)?;
-        let mut before = dump::steps(&source.dump(Section::BeforeRows, &tables)?);
-        let mut after = dump::steps(&source.dump(Section::AfterRows, &tables)?);
-        before.extend(source.owners_of_definers()?);
+        let has_roles = target.takes_roles()?;
+        let (mut before, about_roles) = match has_roles {
+            true => roles::steps(&source, &mut target)?,
+            false => Default::default(),
+        };
+        before.extend(dump::steps(&source.dump(
+            Section::BeforeRows,
+            &tables,
+            has_roles,
+        )?));
+        let mut after = dump::steps(&source.dump(Section::AfterRows, &tables, has_roles)?);
+        if !has_roles {
+            before.extend(source.owners_of_definers()?);
+        }
         let mut partitioned = Vec::new();
         for table in tables.iter().filter(|table| table.partitions.is_some()) {
             partitioned.push((
@@ -91,7 +104,8 @@ impl Import {
         before.extend(rules.steps());
         after.extend(rules_as_steps(&options.rules).context("the file of rules cannot be used")?);
         let mut findings = rehearsal::rehearse(&mut target, &mut before, &mut after, &mut tables)?;
-        findings.add_what_no_dump_has(&source)?;
+        findings.different.extend(about_roles);
+        findings.add_what_no_dump_has(&source, has_roles)?;
         for (table, lost) in partitioned {
             findings.add_partitioned(&table, &lost);
         }

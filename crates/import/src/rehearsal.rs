@@ -209,7 +209,7 @@ impl Findings {
         }
     }
 
-    pub(crate) fn add_what_no_dump_has(&mut self, source: &Source) -> Result<()> {
+    pub(crate) fn add_what_no_dump_has(&mut self, source: &Source, has_roles: bool) -> Result<()> {
         let query = format!("SELECT coalesce(icu, datcollate) AS collation, coalesce(icu, datctype) AS character_classes, is_by_bytes,
                 current_setting('timezone') AS time_zone,
                 (SELECT count(*) FROM pg_largeobject_metadata) AS large_objects,
@@ -261,10 +261,9 @@ impl Findings {
                 format!("time zone {time_zone}"),
                 "sessions start in UTC unless the client sets another",
             );
-            let reason =
-                "logins and privileges are not copied; make logins on each node with CREATE USER";
+            let reason = "roles and privileges are copied only by a superuser, into a fleet that has the feature \"roles\"";
             note(
-                !logins.is_empty(),
+                !logins.is_empty() && !has_roles,
                 format!("logins {}", logins.join(", ")),
                 reason,
             );

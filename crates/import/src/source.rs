@@ -154,15 +154,12 @@ impl Source {
         Ok(self.start(query)?.read_all()?.trim().to_owned())
     }
 
-    pub fn dump(&self, section: Section, tables: &[Table]) -> Result<String> {
+    pub fn dump(&self, section: Section, tables: &[Table], has_roles: bool) -> Result<String> {
         let mut command = program("pg_dump", &self.database);
-        command.args([
-            "--no-owner",
-            "--no-privileges",
-            "--no-tablespaces",
-            "--no-blobs",
-            "--encoding=UTF8",
-        ]);
+        command.args(["--no-tablespaces", "--no-blobs", "--encoding=UTF8"]);
+        if !has_roles {
+            command.args(["--no-owner", "--no-privileges"]);
+        }
         command.args(["--snapshot", &self.snapshot, "--section", section.name()]);
         command.arg(format!("--lock-wait-timeout={LOCK_PATIENCE_MS}"));
         let partitions = tables
@@ -237,7 +234,7 @@ impl Source {
         Ok(process)
     }
 
-    /// The only owners that count, since `current_user` names them.
+    /// The only owners that count where roles are not copied, since `current_user` names them.
     pub fn owners_of_definers(&self) -> Result<Vec<crate::dump::Step>> {
         self.rows(
             "SELECT 'the owner of ' || oid::regprocedure AS object, false AS is_required,

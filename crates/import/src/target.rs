@@ -99,6 +99,24 @@ impl Target {
         Ok(self.client.query_one(sql, &[])?.try_get(0)?)
     }
 
+    /// Whether the fleet has roles, and this login may make any.
+    pub fn takes_roles(&mut self) -> Result<bool, Failure> {
+        let sql = "SELECT current_setting('is_superuser') = 'on'
+            AND EXISTS (SELECT FROM siding.features WHERE name = 'roles' AND is_enabled)";
+        Ok(self.client.query_one(sql, &[])?.try_get(0)?)
+    }
+
+    pub fn roles(&mut self) -> Result<Vec<String>, Failure> {
+        let sql = "SELECT array_agg(rolname::text) FROM pg_roles";
+        Ok(self.client.query_one(sql, &[])?.try_get(0)?)
+    }
+
+    /// Its name, quoted as need be.
+    pub fn database(&mut self) -> Result<String, Failure> {
+        let sql = "SELECT quote_ident(current_database())";
+        Ok(self.client.query_one(sql, &[])?.try_get(0)?)
+    }
+
     pub fn has_relation(&mut self, name: &str) -> Result<bool, Failure> {
         Ok(self
             .client

@@ -20,7 +20,11 @@ pub const ROLES_FEATURE: &str = "roles";
 pub const TEST_FEATURE: &str = "test_feature";
 
 /// The name and the level of each. A release that adds one raises [`Levels::THIS_RELEASE`].
-const FEATURES: &[(&str, Level)] = &[(AGEING, Level::SECOND), (ROLES_FEATURE, Level::SECOND), (TEST_FEATURE, Level::TEST)];
+const FEATURES: &[(&str, Level)] = &[
+    (AGEING, Level::SECOND),
+    (ROLES_FEATURE, Level::SECOND),
+    (TEST_FEATURE, Level::TEST),
+];
 
 /// The later release that a test has this process pose as.
 #[derive(Clone, Copy, PartialEq, Eq)]

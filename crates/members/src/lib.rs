@@ -53,7 +53,9 @@ pub use depot::{CopyPolicy, Depot, DepotState, StatedPolicy};
 pub use directory::Directory;
 pub use error::{Error, Result};
 pub use expulsion::Expulsion;
-pub use features::{AGEING, Pose, ROLES_FEATURE, TEST_FEATURE, check_features, known_features, own_levels};
+pub use features::{
+    AGEING, Pose, ROLES_FEATURE, TEST_FEATURE, check_features, known_features, own_levels,
+};
 pub use head_office::LastFullDepot;
 pub use invite::Invite;
 pub use lapse::Relinquishment;

@@ -22,7 +22,10 @@ mod row_log;
 mod signature;
 mod statement;
 
-pub use bind::{Calls, Operators, column_name, columns_known_to, columns_of_policy, has_option, record_offset, row_type};
+pub use bind::{
+    Calls, Operators, column_name, columns_known_to, columns_of_policy, has_option, record_offset,
+    row_type,
+};
 pub use copying::flows::{Flows, Ingredients};
 pub use copying::totals::{Operand, Recipe, TotalFlows};
 pub use execute::Loader;

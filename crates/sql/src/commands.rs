@@ -411,7 +411,8 @@ impl Runner {
                     _ => false,
                 };
                 if is_lockable && seen.insert(source) {
-                    let through = (!siding_query::has_option(view, "security_invoker")).then_some(locked);
+                    let through =
+                        (!siding_query::has_option(view, "security_invoker")).then_some(locked);
                     self.check_any_through(through, source, privileges_to_lock(mode))?;
                     self.transaction.lock_table(source, mode, wait)?;
                     waiting.push(source);

@@ -286,7 +286,12 @@ impl Runner {
         Ok(())
     }
 
-    fn create_schema(&self, name: &str, owner: Option<&ast::Role>, if_not_exists: bool) -> Result<()> {
+    fn create_schema(
+        &self,
+        name: &str,
+        owner: Option<&ast::Role>,
+        if_not_exists: bool,
+    ) -> Result<()> {
         if let Err(error) = self.check_schema_name(name) {
             return self.fail_or_skip(error, if_not_exists && self.schema_oid(name).is_some());
         }

@@ -196,13 +196,22 @@ impl Engine {
             return Ok(());
         } else if !authority.holds(DATABASE, Kind::Database, Privilege::Connect) {
             let name = &self.database_name;
-            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for database \"{name}\"");
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied for database \"{name}\""
+            );
         }
-        let sessions = self.activities().into_iter().filter(|it| it.role == login.role);
+        let sessions = self
+            .activities()
+            .into_iter()
+            .filter(|it| it.role == login.role);
         let limit = authority.rights.limit(login.role, &Topic::ConnectionLimit);
         if limit.is_some_and(|limit| sessions.count() as i64 > limit) {
             let name = &login.name;
-            bail!(TOO_MANY_CONNECTIONS, "too many connections for role \"{name}\"");
+            bail!(
+                TOO_MANY_CONNECTIONS,
+                "too many connections for role \"{name}\""
+            );
         }
         Ok(())
     }

@@ -196,7 +196,11 @@ impl Logins {
 
     /// This node and the other depots in good standing.
     fn depots(&self) -> Result<BTreeSet<NodeId>> {
-        let mut directory = self.network.membership().directory().map_err(from_members)?;
+        let mut directory = self
+            .network
+            .membership()
+            .directory()
+            .map_err(from_members)?;
         let census = directory.census();
         let standing = census.all_depots().filter(|it| directory.is_standing(*it));
         Ok(standing.chain([self.database.store().node()]).collect())
@@ -284,7 +288,11 @@ impl Logins {
     }
 
     pub fn has_own_roles(&self) -> bool {
-        self.known.read().own.iter().any(|it| it.topic == Topic::Name)
+        self.known
+            .read()
+            .own
+            .iter()
+            .any(|it| it.topic == Topic::Name)
     }
 
     /// Makes or mends one of the node's own superusers.
@@ -298,7 +306,10 @@ impl Logins {
         };
         let mut topics = vec![
             (Topic::Name, Value::Text(Some(name.to_owned()))),
-            (Topic::Password, Secret::plain(Some(Verifier::new(password)))),
+            (
+                Topic::Password,
+                Secret::plain(Some(Verifier::new(password))),
+            ),
             (Topic::Attribute(Attribute::Login), Value::Allowed(true)),
             (Topic::Attribute(Attribute::Superuser), Value::Allowed(true)),
         ];

@@ -151,7 +151,9 @@ impl Runner {
         };
         let (values, authority) = (self.values(), self.authority());
         let found = values.search_path.iter().filter_map(find);
-        found.filter(|it| authority.may_use_schema(*it, &catalog)).collect()
+        found
+            .filter(|it| authority.may_use_schema(*it, &catalog))
+            .collect()
     }
 
     /// The same after the temporary schema and `pg_catalog`, unless it gives them places of their own.

@@ -154,7 +154,8 @@ impl Runner {
     pub fn state_again(&self, fact: Fact, is_so: bool) -> Result<()> {
         let rights = self.rights();
         let may_state = || rights.is_enabled() && self.transaction.require_full_depot().is_ok();
-        if is_so && (rights.has_settled(&fact) || Layer::of(&fact) == Layer::Fleet && !may_state()) {
+        if is_so && (rights.has_settled(&fact) || Layer::of(&fact) == Layer::Fleet && !may_state())
+        {
             if Layer::of(&fact) == Layer::Fleet {
                 self.transaction.note_schema_attempt();
             }

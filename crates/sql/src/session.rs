@@ -17,8 +17,8 @@ use std::time::{Duration, Instant};
 
 use siding_syntax::ast;
 use siding_syntax::shape::Shape;
-use siding_tables::rights::Attribute;
 use siding_tables::Connection;
+use siding_tables::rights::Attribute;
 use siding_values::{Error, Result, bail, error, timestamp_now};
 
 use crate::activity::Activity;

@@ -389,7 +389,11 @@ impl Runner {
                 "role" => values.identity.session,
                 _ => identity.session,
             };
-            let current = if value == "none" { session } else { identity.current };
+            let current = if value == "none" {
+                session
+            } else {
+                identity.current
+            };
             values.identity = Identity { session, current };
             values.describe("is_superuser", on_or_off(is_superuser));
             values.set("role", "none")?;

@@ -96,7 +96,10 @@ impl Unattended {
     fn session(&self, is_confined: bool, formats: Settings) -> Result<Rc<SessionState>> {
         let engine = self.engine()?;
         let login = engine.administrator();
-        let (connection, mut values) = (engine.database.connect(), Values::new((&login.name, login.role), true));
+        let (connection, mut values) = (
+            engine.database.connect(),
+            Values::new((&login.name, login.role), true),
+        );
         (values.default_modes.read_only, values.lock_timeout) = (is_confined, Some(LOCK_PATIENCE));
         connection.interrupt().set_lock_timeout(values.lock_timeout);
         values.formats = Rc::new(formats);

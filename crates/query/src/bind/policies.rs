@@ -120,7 +120,10 @@ impl Binder<'_> {
 
         let mut checks = Vec::new();
         for event in [Event::Insert, Event::Update, Event::Delete] {
-            if write.all_clauses().all(|it| it.action.event() != Some(event)) {
+            if write
+                .all_clauses()
+                .all(|it| it.action.event() != Some(event))
+            {
                 continue;
             }
             let own = Some(command_for(event));

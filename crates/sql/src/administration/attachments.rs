@@ -151,7 +151,10 @@ pub(super) fn read_attachment(call: &Call) -> Result<Value> {
     let table = runner.transaction.snapshot().table_of_row(row)?;
     let sight = table.map(|it| runner.authority().sight_of(it, &runner.catalog()));
     if sight != Some(FeedSight::Everything) && !runner.sees_all_rows() {
-        return Err(crate::roles::permission_denied("function", "read_attachment"));
+        return Err(crate::roles::permission_denied(
+            "function",
+            "read_attachment",
+        ));
     }
     runner.trace_row(row)?;
     let snapshot = runner.transaction.snapshot();

@@ -15,7 +15,8 @@ pub const COLUMNS: &str =
 pub const ON_TABLETS: &str = "on tablets";
 
 pub fn declare(library: &mut Library) {
-    let allow = |call: &Call| void(administrator(call)?.allow_on_tablets(call.text(0), call.bool(1)));
+    let allow =
+        |call: &Call| void(administrator(call)?.allow_on_tablets(call.text(0), call.bool(1)));
     let signature = "siding.allow_on_tablets(role text, allowed bool = true) -> void";
     library.scalar(signature, allow).volatile().accepts_null();
 }

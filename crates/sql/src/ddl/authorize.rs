@@ -113,7 +113,9 @@ impl Runner {
             Object::Function(signature) => self.function(signature)?.oid,
             Object::Collation(name) => self.users_collation(name)?,
             Object::Extension(name) => self.extension(name)?,
-            Object::Schema(name) => self.schema_oid(name).ok_or_else(|| undefined_schema(name))?,
+            Object::Schema(name) => self
+                .schema_oid(name)
+                .ok_or_else(|| undefined_schema(name))?,
             Object::Database(name) if *name == self.engine().database_name => DATABASE,
             Object::Database(name) => {
                 bail!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist")
@@ -146,7 +148,9 @@ impl Runner {
             Written::AlterEnum { name, .. } | Written::AlterDomain { name, .. } => {
                 owner_of(&Object::Type(name.clone()))
             }
-            Written::AlterFunction { function, .. } => owner_of(&Object::Function(function.clone())),
+            Written::AlterFunction { function, .. } => {
+                owner_of(&Object::Function(function.clone()))
+            }
             Written::SetSchema { object, .. }
             | Written::SetOwner { object, .. }
             | Written::Comment { object, .. }
@@ -217,7 +221,9 @@ impl Runner {
             return Ok(());
         }
         match self.owned(object, &self.catalog()) {
-            Some(Owned { oid, noun, name, .. }) if !authority.owns(oid) => {
+            Some(Owned {
+                oid, noun, name, ..
+            }) if !authority.owns(oid) => {
                 bail!(INSUFFICIENT_PRIVILEGE, "must be owner of {noun} {name}")
             }
             _ => Ok(()),

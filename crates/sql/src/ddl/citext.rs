@@ -60,7 +60,7 @@ impl Runner {
     /// The same, unless that is on the search path with which the database's sessions start.
     pub(crate) fn citext_off_database_path(&self) -> Option<String> {
         let schema = self.schema_of_citext()?;
-        let mut values = Values::new("", false);
+        let mut values = Values::new(("", 0), false);
         values.use_database_path(&self.catalog());
         (!values.search_path.contains(&schema)).then_some(schema)
     }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use siding_syntax::ast::{self, FutureKind, GrantTarget, Object, RelationKind, RoutineKind};
 use siding_tables::catalog::{Relation, is_users};
 use siding_tables::rights::{
-    AclItem, Attribute, Fact, Hold, Kind, OWNER, PUBLIC, Place, Privilege, Privileges,
-    RoleId, Subject, Topic, Value,
+    AclItem, Attribute, Fact, Hold, Kind, OWNER, PUBLIC, Place, Privilege, Privileges, RoleId,
+    Subject, Topic, Value,
 };
 use siding_tables::{Catalog, Oid};
 use siding_values::{Error, Result, bail, error};
@@ -55,7 +55,10 @@ impl<'a> Named<'a> {
                 named.whole = Some(add(named.whole.unwrap_or(Some(Privileges::NONE))));
             }
             for column in columns {
-                let known = named.columns.entry(column).or_insert(Some(Privileges::NONE));
+                let known = named
+                    .columns
+                    .entry(column)
+                    .or_insert(Some(Privileges::NONE));
                 *known = add(*known);
             }
         }
@@ -65,14 +68,19 @@ impl<'a> Named<'a> {
 
 fn check_fit(privileges: Privileges, possible: Privileges, noun: &str) -> Result<()> {
     match (privileges - possible).iter().next().map(Privilege::name) {
-        Some(name) => bail!(INVALID_GRANT_OPERATION, "invalid privilege type {name} for {noun}"),
+        Some(name) => bail!(
+            INVALID_GRANT_OPERATION,
+            "invalid privilege type {name} for {noun}"
+        ),
         None => Ok(()),
     }
 }
 
 /// The item of this grantee and grantor, which is added if there is none.
 fn item_of(items: &mut Vec<AclItem>, grantee: RoleId, grantor: RoleId) -> &mut AclItem {
-    let known = items.iter().position(|it| (it.grantee, it.grantor) == (grantee, grantor));
+    let known = items
+        .iter()
+        .position(|it| (it.grantee, it.grantor) == (grantee, grantor));
     let place = known.unwrap_or_else(|| {
         let rank = items.iter().map(|it| it.rank + 1).max().unwrap_or_default();
         items.push(AclItem {
@@ -111,7 +119,12 @@ impl Runner {
             }
         }
         let named = Named::by(grant)?;
-        if let GrantTarget::Future { roles, schemas, kind } = &grant.target {
+        if let GrantTarget::Future {
+            roles,
+            schemas,
+            kind,
+        } = &grant.target
+        {
             return self.grant_on_future(grant, &grantees, &named, (roles, schemas, *kind));
         }
         for object in objects {
@@ -129,7 +142,10 @@ impl Runner {
         let schemas = match &grant.target {
             GrantTarget::Future { .. } => return Ok(Vec::new()),
             GrantTarget::Objects(objects) => {
-                return objects.iter().map(|it| self.granted_object(it, &catalog)).collect();
+                return objects
+                    .iter()
+                    .map(|it| self.granted_object(it, &catalog))
+                    .collect();
             }
             GrantTarget::AllTablesIn(schemas)
             | GrantTarget::AllSequencesIn(schemas)
@@ -151,7 +167,11 @@ impl Runner {
             if catalog.schema(schema).is_none() && grant.revoke {
                 return Err(Error::unsupported("a privilege on a built-in object"));
             }
-            objects.extend(super::contents_of_schema(&catalog, schema).into_iter().filter(is_meant));
+            objects.extend(
+                super::contents_of_schema(&catalog, schema)
+                    .into_iter()
+                    .filter(is_meant),
+            );
         }
         Ok(objects)
     }
@@ -169,7 +189,9 @@ impl Runner {
             (Object::Relation(..), Some(Relation::Index(index))) => {
                 bail!(WRONG_OBJECT_TYPE, "\"{}\" is an index", index.name)
             }
-            (Object::Relation(RelationKind::Sequence, name), _) if catalog.sequence(oid).is_none() => {
+            (Object::Relation(RelationKind::Sequence, name), _)
+                if catalog.sequence(oid).is_none() =>
+            {
                 bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", name.name)
             }
             (Object::Domain(name), _) => self.domain(name).map(|it| it.oid),
@@ -180,7 +202,10 @@ impl Runner {
     /// Every role may read the system's relations and use its schemas. A statement that says no more than that passes.
     fn grant_on_builtin(&self, object: Oid, grant: &ast::Grant, named: &Named) -> Result<()> {
         let reading = Privileges::of(&[Privilege::Select, Privilege::Usage]);
-        let only_reads = named.whole.flatten().is_some_and(|it| (it - reading).is_empty());
+        let only_reads = named
+            .whole
+            .flatten()
+            .is_some_and(|it| (it - reading).is_empty());
         let is_public = Authority::of_role(self.rights(), PUBLIC).may_read_catalog(object);
         if grant.revoke || grant.grant_option || !only_reads || !is_public {
             return Err(Error::unsupported("a privilege on a built-in object"));
@@ -206,8 +231,16 @@ impl Runner {
         let relation = catalog.relation(object.oid);
         let mut columns = BTreeMap::new();
         if let Some(wanted) = named.whole {
-            let wanted = wanted.map(|it| self.fitting(it, object, statement)).transpose()?;
-            self.grant_on_list(object, list(Place::Whole), (statement, grantees), wanted, true)?;
+            let wanted = wanted
+                .map(|it| self.fitting(it, object, statement))
+                .transpose()?;
+            self.grant_on_list(
+                object,
+                list(Place::Whole),
+                (statement, grantees),
+                wanted,
+                true,
+            )?;
             // What is revoked on a table is revoked on its columns too.
             let of_columns = wanted.unwrap_or(Privileges::OF_COLUMN) & Privileges::OF_COLUMN;
             for place in self.rights().places(Subject::Object(object.oid)) {
@@ -221,7 +254,8 @@ impl Runner {
             let position = match relation {
                 Some(Relation::Table(table)) => column_position(table, name)?,
                 Some(Relation::View(view))
-                    if let Some(found) = view.query.columns.iter().position(|it| it.0 == **name) =>
+                    if let Some(found) =
+                        view.query.columns.iter().position(|it| it.0 == **name) =>
                 {
                     found
                 }
@@ -235,7 +269,8 @@ impl Runner {
                     "column privileges are only valid for relations"
                 ),
             };
-            let place = Vec::from_iter(relation.into_iter().flat_map(Authority::places_of_columns))[position];
+            let place = Vec::from_iter(relation.into_iter().flat_map(Authority::places_of_columns))
+                [position];
             let implied = columns.get(&place).and_then(|it| it.0).unwrap_or_default();
             columns.insert(place, (wanted.map(|it| it | implied), true));
         }
@@ -246,7 +281,12 @@ impl Runner {
     }
 
     /// `GRANT ON TABLE` takes a sequence too, and then passes over what a sequence does not have.
-    fn fitting(&self, wanted: Privileges, object: &Owned, statement: &ast::Grant) -> Result<Privileges> {
+    fn fitting(
+        &self,
+        wanted: Privileges,
+        object: &Owned,
+        statement: &ast::Grant,
+    ) -> Result<Privileges> {
         let possible = object.kind.map_or(Privileges::NONE, Kind::privileges);
         let says_table = matches!(&statement.target, GrantTarget::Objects(all)
             if matches!(all[..], [Object::Relation(RelationKind::Table, _), ..]));
@@ -287,11 +327,21 @@ impl Runner {
             return Err(permission_denied(object.noun, &object.name));
         }
         if is_named && (privileges.is_empty() || privileges != all && wanted.is_some()) {
-            let some = if privileges.is_empty() { "no" } else { "not all" };
+            let some = if privileges.is_empty() {
+                "no"
+            } else {
+                "not all"
+            };
             let name = &object.name;
             self.warn(match statement.revoke {
-                true => error!(PRIVILEGE_NOT_REVOKED, "{some} privileges could be revoked for \"{name}\""),
-                false => error!(PRIVILEGE_NOT_GRANTED, "{some} privileges were granted for \"{name}\""),
+                true => error!(
+                    PRIVILEGE_NOT_REVOKED,
+                    "{some} privileges could be revoked for \"{name}\""
+                ),
+                false => error!(
+                    PRIVILEGE_NOT_GRANTED,
+                    "{some} privileges were granted for \"{name}\""
+                ),
             });
         }
         let as_listed = |role: &RoleId| if *role == owner { OWNER } else { *role };
@@ -307,16 +357,22 @@ impl Runner {
     /// Of the roles that the current one acts as, the first that may pass on most of `wanted`, and what that is.
     fn best_grantor(&self, object: Oid, list: List, wanted: Privileges) -> (RoleId, Privileges) {
         let authority = self.authority();
-        if authority.owns_everything() || authority.role == authority.rights.owner(object) && authority.owns(object) {
+        if authority.owns_everything()
+            || authority.role == authority.rights.owner(object) && authority.owns(object)
+        {
             return (OWNER, wanted);
         }
-        let acls = [Place::Whole, list.place].map(|it| authority.rights.acl(list.subject, it, list.kind));
+        let acls =
+            [Place::Whole, list.place].map(|it| authority.rights.acl(list.subject, it, list.kind));
         let mut best = (authority.role, Privileges::NONE);
         for role in [authority.role].into_iter().chain(authority.inherited()) {
             let own = acls.iter().flatten().filter(|it| it.grantee == role);
             let candidate = match role == authority.rights.owner(object) && authority.owns(object) {
                 true => (OWNER, wanted),
-                false => (role, own.fold(Privileges::NONE, |all, it| all | it.options) & wanted),
+                false => (
+                    role,
+                    own.fold(Privileges::NONE, |all, it| all | it.options) & wanted,
+                ),
             };
             if candidate.1.iter().count() > best.1.iter().count() {
                 best = candidate;
@@ -356,13 +412,18 @@ impl Runner {
     /// States what it takes for a list to have `items`, and again whatever else `order` names.
     fn state_acl(&self, list: List, items: &[AclItem], order: Option<&Order>) -> Result<()> {
         let mut pairs = BTreeMap::<_, [AclItem; 2]>::new();
-        let old = self.rights().stated_acl(list.subject, list.place, list.kind);
+        let old = self
+            .rights()
+            .stated_acl(list.subject, list.place, list.kind);
         for (side, items) in [&old[..], items].into_iter().enumerate() {
             for item in items {
                 pairs.entry((item.grantee, item.grantor)).or_default()[side] = *item;
             }
         }
-        for (order, grantee) in order.iter().flat_map(|it| it.grantees.iter().map(move |role| (it, role))) {
+        for (order, grantee) in order
+            .iter()
+            .flat_map(|it| it.grantees.iter().map(move |role| (it, role)))
+        {
             pairs.entry((*grantee, order.grantor)).or_default();
         }
         for ((grantee, grantor), [old, new]) in pairs {
@@ -399,7 +460,14 @@ impl Runner {
         replace: impl Fn(RoleId) -> Option<RoleId>,
     ) -> Result<()> {
         for place in self.rights().places(subject) {
-            self.rewrite_list(List { subject, place, kind }, &replace)?;
+            self.rewrite_list(
+                List {
+                    subject,
+                    place,
+                    kind,
+                },
+                &replace,
+            )?;
         }
         Ok(())
     }
@@ -409,9 +477,18 @@ impl Runner {
         let old = rights.stated_acl(list.subject, list.place, list.kind);
         for item in &old {
             if let Some((grantee, grantor)) = replace(item.grantee).zip(replace(item.grantor)) {
-                add(&mut items, AclItem { grantee, grantor, ..*item });
+                add(
+                    &mut items,
+                    AclItem {
+                        grantee,
+                        grantor,
+                        ..*item
+                    },
+                );
                 let added = item_of(&mut items, grantee, grantor);
-                let known = old.iter().find(|it| (it.grantee, it.grantor) == (grantee, grantor));
+                let known = old
+                    .iter()
+                    .find(|it| (it.grantee, it.grantor) == (grantee, grantor));
                 added.rank = known.unwrap_or(item).rank;
             }
         }
@@ -419,7 +496,11 @@ impl Runner {
             return Ok(());
         }
         let above = rights.acl(list.subject, Place::Whole, list.kind);
-        let above = if matches!(list.place, Place::Column(_)) { &above[..] } else { &[] };
+        let above = if matches!(list.place, Place::Column(_)) {
+            &above[..]
+        } else {
+            &[]
+        };
         self.state_acl(list, &AclItem::founded(&items, above), None)
     }
 
@@ -438,7 +519,10 @@ impl Runner {
             FutureKind::Schemas => (Kind::Schema, "schema"),
         };
         let (Some(wanted), true) = (named.whole, named.columns.is_empty()) else {
-            bail!(INVALID_GRANT_OPERATION, "default privileges cannot be set for columns");
+            bail!(
+                INVALID_GRANT_OPERATION,
+                "default privileges cannot be set for columns"
+            );
         };
         let privileges = wanted.unwrap_or(kind.privileges());
         check_fit(privileges, kind.privileges(), noun)?;
@@ -448,10 +532,15 @@ impl Runner {
                 "cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS"
             );
         }
-        let schemas = schemas.iter().map(|it| self.find_object(&Object::Schema(it.clone())));
+        let schemas = schemas
+            .iter()
+            .map(|it| self.find_object(&Object::Schema(it.clone())));
         let mut schemas = schemas.collect::<Result<Vec<_>>>()?;
         schemas.extend(schemas.is_empty().then_some(0));
-        for creator in creators.iter().chain(creators.is_empty().then_some(&ast::Role::Current)) {
+        for creator in creators
+            .iter()
+            .chain(creators.is_empty().then_some(&ast::Role::Current))
+        {
             let creator = match self.role_id(creator) {
                 Ok(creator) => creator,
                 Err(unknown) => {
@@ -469,7 +558,15 @@ impl Runner {
             };
             for &schema in &schemas {
                 let (subject, place) = (Subject::Role(creator), Place::Future { schema, kind });
-                self.carry_out(&order, List { subject, place, kind }, true)?;
+                self.carry_out(
+                    &order,
+                    List {
+                        subject,
+                        place,
+                        kind,
+                    },
+                    true,
+                )?;
             }
         }
         Ok(())
@@ -483,11 +580,17 @@ impl Runner {
                 && rights.name(creator).is_some()
                 && (schema == 0 || self.catalog().schema(schema).is_some())
             {
-                let usual = if schema == 0 { kind.usual_acl() } else { Vec::new() };
+                let usual = if schema == 0 {
+                    kind.usual_acl()
+                } else {
+                    Vec::new()
+                };
                 let same = |it: &AclItem| (it.grantee, it.privileges, it.options);
                 let acl = rights.acl(subject, place, kind);
                 let is_usual = acl.len() == usual.len()
-                    && acl.iter().all(|it| usual.iter().any(|other| same(other) == same(it)));
+                    && acl
+                        .iter()
+                        .all(|it| usual.iter().any(|other| same(other) == same(it)));
                 lists.extend((!is_usual).then_some((place, kind)));
             }
         }
@@ -499,18 +602,38 @@ impl Runner {
             return Ok(());
         };
         let mut places = vec![Place::Future { schema: 0, kind }];
-        places.extend((object.schema != 0).then_some(Place::Future { schema: object.schema, kind }));
-        if !places.iter().any(|it| rights.has_own_acl(Subject::Role(creator), *it)) {
+        places.extend((object.schema != 0).then_some(Place::Future {
+            schema: object.schema,
+            kind,
+        }));
+        if !places
+            .iter()
+            .any(|it| rights.has_own_acl(Subject::Role(creator), *it))
+        {
             return Ok(());
         }
-        let mut all = Vec::from_iter(places.iter().flat_map(|it| rights.acl(Subject::Role(creator), *it, kind)));
+        let mut all = Vec::from_iter(
+            places
+                .iter()
+                .flat_map(|it| rights.acl(Subject::Role(creator), *it, kind)),
+        );
         // PostgreSQL sorts them by the grantees' OIDs, which ours do not follow.
         all.sort_by_key(|it| it.grantee.min(OWNER + 1));
         let mut items = Vec::new();
         all.into_iter().for_each(|it| add(&mut items, it));
-        items.iter_mut().for_each(|it| it.rank += u32::from(it.grantee != PUBLIC));
+        items
+            .iter_mut()
+            .for_each(|it| it.rank += u32::from(it.grantee != PUBLIC));
         let (subject, place) = (Subject::Object(object.oid), Place::Whole);
-        self.state_acl(List { subject, place, kind }, &items, None)
+        self.state_acl(
+            List {
+                subject,
+                place,
+                kind,
+            },
+            &items,
+            None,
+        )
     }
 
     /// For DROP OWNED: those of these roles, and what others' give them.
@@ -518,12 +641,17 @@ impl Runner {
         for (creator, _) in self.rights().roles() {
             for (place, kind) in self.default_privileges_of(creator) {
                 let subject = Subject::Role(creator);
-                let list = List { subject, place, kind };
+                let list = List {
+                    subject,
+                    place,
+                    kind,
+                };
                 match place {
-                    _ if !roles.contains(&creator) => {
-                        self.rewrite_list(list, &|role| Some(role).filter(|it| !roles.contains(it)))?
+                    _ if !roles.contains(&creator) => self
+                        .rewrite_list(list, &|role| Some(role).filter(|it| !roles.contains(it)))?,
+                    Place::Future { schema: 0, .. } => {
+                        self.state_acl(list, &kind.usual_acl(), None)?
                     }
-                    Place::Future { schema: 0, .. } => self.state_acl(list, &kind.usual_acl(), None)?,
                     _ => self.state_acl(list, &[], None)?,
                 }
             }
@@ -557,11 +685,17 @@ impl Runner {
         let is_on_tables = names_tables || matches!(grant.target, GrantTarget::AllTablesIn(_));
         let reading = ["select", "usage", "connect", "execute"];
         let only_reads = !grant.privileges.is_empty()
-            && grant.privileges.iter().all(|it| reading.contains(&it.0.as_str()));
+            && grant
+                .privileges
+                .iter()
+                .all(|it| reading.contains(&it.0.as_str()));
         let is_public = grant.grantees.contains(&ast::Role::Public);
         let names = Vec::from_iter(grant.grantees.iter().map(|it| self.role_name(it)));
         let misleads = |(role, name): (RoleId, &str)| {
-            let (authority, is_named) = (Authority::of_role(Arc::clone(&rights), role), names.iter().any(|it| it == name));
+            let (authority, is_named) = (
+                Authority::of_role(Arc::clone(&rights), role),
+                names.iter().any(|it| it == name),
+            );
             let is_true = (only_reads || authority.owns_everything()) && !names_tables;
             match grant.revoke {
                 _ if authority.is_superuser => false,
@@ -591,14 +725,20 @@ fn check_may_get_option(
     above: &[AclItem],
 ) -> Result<()> {
     if grantee == PUBLIC {
-        bail!(INVALID_GRANT_OPERATION, "grant options can only be granted to roles");
+        bail!(
+            INVALID_GRANT_OPERATION,
+            "grant options can only be granted to roles"
+        );
     }
     let mut without = items.to_vec();
     for item in without.iter_mut().filter(|it| it.grantee == grantee) {
         item.options = Privileges::NONE;
     }
     let left = AclItem::founded(&without, above);
-    let own = left.iter().chain(above).filter(|it| it.grantee == order.grantor);
+    let own = left
+        .iter()
+        .chain(above)
+        .filter(|it| it.grantee == order.grantor);
     let options = own.fold(Privileges::NONE, |all, it| all | it.options);
     if order.grantor != OWNER && !(order.privileges - options).is_empty() {
         bail!(

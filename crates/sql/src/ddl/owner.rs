@@ -61,7 +61,9 @@ impl Runner {
         self.authorize_definition(&definition, old.as_ref())?;
         let owned = Owned::of(&definition);
         let has_new_code = match (&definition, &old) {
-            (Definition::Function(new), Some(Definition::Function(old))) => new.routine != old.routine,
+            (Definition::Function(new), Some(Definition::Function(old))) => {
+                new.routine != old.routine
+            }
             (Definition::View(new), Some(Definition::View(old))) => new.query != old.query,
             _ => false,
         };
@@ -88,7 +90,8 @@ impl Runner {
         self.note_sequence(object);
         let (creator, is_function) = (self.authority(), object.kind == Some(Kind::Function));
         let owner = recorded_owner(&creator, object.oid)?;
-        let needs_record = owner != Some(ADMINISTRATOR) || is_function && creator.rights.is_enabled();
+        let needs_record =
+            owner != Some(ADMINISTRATOR) || is_function && creator.rights.is_enabled();
         if owner.is_some() && needs_record {
             self.state(owned_by(object.oid, owner))?;
         }
@@ -134,7 +137,10 @@ impl Runner {
 
     /// Runs a `SECURITY DEFINER` function.
     pub fn as_owner_of_function<T>(&self, function: &Function, work: impl FnOnce() -> T) -> T {
-        match (self.rights().stated_owner(function.oid), &function.routine.owner) {
+        match (
+            self.rights().stated_owner(function.oid),
+            &function.routine.owner,
+        ) {
             (Some(owner), _) => self.as_owner(owner, work),
             (None, Some(name)) => {
                 let (name, owner) = (name.as_str().into(), None);
@@ -195,7 +201,10 @@ impl Runner {
         };
         if is_changed && self.table_of_sequence(object).is_some() {
             let name = &owned.name;
-            bail!(FEATURE_NOT_SUPPORTED, "cannot change owner of sequence \"{name}\"");
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot change owner of sequence \"{name}\""
+            );
         }
         self.give(&owned, heir)
     }
@@ -252,7 +261,9 @@ impl Runner {
             return Ok(());
         };
         let is_definer = old.routine.security_definer;
-        let named = rights.role_named(&name).map(|it| Authority::of_role(rights, it));
+        let named = rights
+            .role_named(&name)
+            .map(|it| Authority::of_role(rights, it));
         if is_definer && named.is_some_and(|it| !it.owns_everything()) {
             let what = "limiting a SECURITY DEFINER function by its owner";
             self.refuse_unless_restoring(crate::roles::needs_feature(what))?;
@@ -295,7 +306,10 @@ impl Runner {
         let roles = written.iter().map(|it| self.role_id(it));
         let roles = roles.collect::<Result<Vec<_>>>()?;
         if !roles.iter().all(|it| self.authority().acts_as(*it)) {
-            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to {verb} objects");
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied to {verb} objects"
+            );
         }
         Ok(roles)
     }
@@ -317,7 +331,10 @@ impl Runner {
 
     pub(super) fn drop_owned(&self, written: &[ast::Role], cascade: bool) -> Result<()> {
         let roles = self.roles_to_clear(written, "drop")?;
-        if roles.iter().any(|it| *it == ADMINISTRATOR || !is_own_role(*it) && !is_fleets_role(*it)) {
+        if roles
+            .iter()
+            .any(|it| *it == ADMINISTRATOR || !is_own_role(*it) && !is_fleets_role(*it))
+        {
             bail!(
                 DEPENDENT_OBJECTS_STILL_EXIST,
                 "cannot drop objects that are required by the database system"
@@ -327,7 +344,11 @@ impl Runner {
         let others = |role| Some(role).filter(|it| !roles.contains(it));
         for object in self.all_owned() {
             if roles.contains(&rights.owner(object.oid)) && object.oid != DATABASE {
-                doomed.extend(self.table_of_sequence(object.oid).is_none().then_some(object.oid));
+                doomed.extend(
+                    self.table_of_sequence(object.oid)
+                        .is_none()
+                        .then_some(object.oid),
+                );
             } else if let Some(kind) = object.kind {
                 self.rewrite_grants(Subject::Object(object.oid), kind, others)?;
             }
@@ -362,7 +383,8 @@ impl Runner {
         let (rights, catalog, mut uses) = (self.rights(), self.catalog(), Vec::new());
         let is_named = |subject, place, kind| {
             let acl = rights.acl(subject, place, kind);
-            acl.iter().any(|it| it.grantee == role || it.grantor == role)
+            acl.iter()
+                .any(|it| it.grantee == role || it.grantor == role)
         };
         for subject in rights.subjects().filter(|_| role != ADMINISTRATOR) {
             match subject {
@@ -371,14 +393,18 @@ impl Runner {
                     let mut places = rights.places(subject).into_iter().filter(is_live);
                     if rights.owner(oid) == role {
                         uses.push(format!("owner of {} {}", it.noun, it.name));
-                    } else if places.any(|at| it.kind.is_some_and(|kind| is_named(subject, at, kind))) {
+                    } else if places
+                        .any(|at| it.kind.is_some_and(|kind| is_named(subject, at, kind)))
+                    {
                         uses.push(format!("privileges for {} {}", it.noun, it.name));
                     }
                 }
                 Subject::Object(_) => {}
                 Subject::Role(creator) => {
                     let mut defaults = self.default_privileges_of(creator).into_iter();
-                    if defaults.any(|(place, kind)| creator == role || is_named(subject, place, kind)) {
+                    if defaults
+                        .any(|(place, kind)| creator == role || is_named(subject, place, kind))
+                    {
                         let creator = rights.name(creator).unwrap_or_default();
                         uses.push(format!("default privileges of role {creator}"));
                     }

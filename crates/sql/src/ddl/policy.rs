@@ -15,7 +15,10 @@ use crate::roles::needs_feature;
 use crate::runner::Runner;
 
 pub fn policy_named(catalog: &Catalog, table: &Table, name: &str) -> Result<Arc<Policy>> {
-    let found = catalog.policies_of(table.oid).into_iter().find(|it| it.name == name);
+    let found = catalog
+        .policies_of(table.oid)
+        .into_iter()
+        .find(|it| it.name == name);
     found.cloned().ok_or_else(|| {
         error!(
             UNDEFINED_OBJECT,
@@ -51,7 +54,14 @@ impl Runner {
     pub(super) fn set_row_security(&self, table: Oid, topic: Topic, is_on: bool) -> Result<()> {
         let (subject, value) = (Subject::Object(table), Value::Restricted(is_on));
         let is_so = self.rights().is_restricted(subject, &topic) == is_on;
-        self.state_again(Fact { subject, topic, value }, is_so)
+        self.state_again(
+            Fact {
+                subject,
+                topic,
+                value,
+            },
+            is_so,
+        )
     }
 
     pub(super) fn create_policy(
@@ -66,7 +76,9 @@ impl Runner {
         let table = self.lock_table(&clauses.table, TableLock::AccessExclusive)?;
         let name = clauses.name.clone();
         let policy = Policy {
-            oid: self.transaction.new_oid(ObjectKind::Policy, table.oid, &name)?,
+            oid: self
+                .transaction
+                .new_oid(ObjectKind::Policy, table.oid, &name)?,
             table: table.oid,
             name,
             command,
@@ -84,20 +96,34 @@ impl Runner {
         self.store_policy(Policy::clone(&old), &table, clauses)
     }
 
-    fn store_policy(&self, mut policy: Policy, table: &Arc<Table>, clauses: &PolicyClauses) -> Result<()> {
+    fn store_policy(
+        &self,
+        mut policy: Policy,
+        table: &Arc<Table>,
+        clauses: &PolicyClauses,
+    ) -> Result<()> {
         match policy.command {
             PolicyCommand::Select | PolicyCommand::Delete if clauses.check.is_some() => {
-                bail!(SYNTAX_ERROR, "WITH CHECK cannot be applied to SELECT or DELETE")
+                bail!(
+                    SYNTAX_ERROR,
+                    "WITH CHECK cannot be applied to SELECT or DELETE"
+                )
             }
             PolicyCommand::Insert if clauses.using.is_some() => {
-                bail!(SYNTAX_ERROR, "only WITH CHECK expression allowed for INSERT")
+                bail!(
+                    SYNTAX_ERROR,
+                    "only WITH CHECK expression allowed for INSERT"
+                )
             }
             _ => {}
         }
         if !clauses.roles.is_empty() {
             policy.roles = self.roles_of_policy(&clauses.roles, table)?;
         }
-        for (stored, written) in [(&mut policy.using, &clauses.using), (&mut policy.check, &clauses.check)] {
+        for (stored, written) in [
+            (&mut policy.using, &clauses.using),
+            (&mut policy.check, &clauses.check),
+        ] {
             if let Some(written) = written {
                 *stored = Some(self.policy_condition(table, written)?);
             }
@@ -150,7 +176,8 @@ impl Runner {
             targets: vec![ast::Target { expr, alias: None }],
             ..ast::Select::default()
         };
-        let statement = DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()));
+        let statement =
+            DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()));
         let bind = |statement: &DataStatement| Prepared::new(self, statement, &parameters);
         let mut plan = bind(&statement).map_err(|_| {
             Error::unsupported("a hidden column or a * of the policy's own table in its condition")
@@ -162,7 +189,9 @@ impl Runner {
         let mut depends_on = plan.dependencies();
         depends_on.extend(inputs.iter().filter(|it| **it != table.oid));
         let query = ViewQuery {
-            sql: self.pinned_using(&statement, plan.calls(), bind).to_string(),
+            sql: self
+                .pinned_using(&statement, plan.calls(), bind)
+                .to_string(),
             columns: Vec::new(),
             depends_on,
         };

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use siding_syntax::ast::{Name, Object};
 use siding_tables::catalog::{
-    Constraint, Definition, Index, Policy, Relation, Schema, Sequence, TEMPORARY_SCHEMA, Trigger, View,
+    Constraint, Definition, Index, Policy, Relation, Schema, Sequence, TEMPORARY_SCHEMA, Trigger,
+    View,
 };
 use siding_tables::{Oid, TableLock, Wait};
 use siding_values::{Error, Result, bail};

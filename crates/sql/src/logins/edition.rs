@@ -64,7 +64,8 @@ impl EarlierRole {
         ];
         for (group, is_member) in [(READ_ALL_DATA, true), (WRITE_ALL_DATA, self.writes)] {
             let (hold, rank) = (Hold::Plainly, 0);
-            topics.extend(is_member.then_some((Topic::MemberOf(group), Value::Held { hold, rank })));
+            topics
+                .extend(is_member.then_some((Topic::MemberOf(group), Value::Held { hold, rank })));
         }
         for (name, value) in self.settings {
             topics.push((Topic::Setting(name), Value::Text(Some(value))));

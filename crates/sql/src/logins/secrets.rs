@@ -67,7 +67,10 @@ pub struct Keyring(BTreeMap<KeyId, Key>);
 
 impl Keyring {
     pub fn of(node: &NodeKey, rights: &Rights) -> Self {
-        let own = rights.wrapped_keys().iter().filter(|it| it.0.1 == node.id());
+        let own = rights
+            .wrapped_keys()
+            .iter()
+            .filter(|it| it.0.1 == node.id());
         let keys = own.filter_map(|((id, _), wrapped)| Some((*id, unwrap_key(wrapped, node)?)));
         Self(keys.collect())
     }
@@ -90,7 +93,10 @@ impl Keyring {
         let Ok(Secret::Plain(verifier)) = postcard::from_bytes(secret) else {
             return;
         };
-        let known_to_others = rights.wrapped_keys().keys().filter(|it| !depots.contains(&it.1));
+        let known_to_others = rights
+            .wrapped_keys()
+            .keys()
+            .filter(|it| !depots.contains(&it.1));
         let spoilt = BTreeSet::from_iter(known_to_others.map(|it| it.0));
         let good = self.0.keys().copied().find(|id| !spoilt.contains(id));
         let id = good.unwrap_or_else(rand::random);
@@ -117,10 +123,14 @@ impl Keyring {
             let password = rights.password(role);
             match password.filter(|_| may_log_in_on_tablets(rights, role)) {
                 // If this depot has yet to get the key, another will do it.
-                Some(secret) => change.verifiers.extend(self.verifier(rights, role).map(|verifier| {
-                    let source = blake3::hash(secret).into();
-                    (role, encode(&Published { source, verifier }))
-                })),
+                Some(secret) => {
+                    change
+                        .verifiers
+                        .extend(self.verifier(rights, role).map(|verifier| {
+                            let source = blake3::hash(secret).into();
+                            (role, encode(&Published { source, verifier }))
+                        }))
+                }
                 None if rights.verifiers_for_tablets().contains_key(&role) => {
                     change.verifiers.push((role, Vec::new()))
                 }
@@ -167,7 +177,9 @@ fn unwrap_key(wrapped: &[u8], node: &NodeKey) -> Option<Key> {
     // The scalar of an Ed25519 key (RFC 8032, 5.1.5) serves X25519 too.
     let hash = digest::digest(&digest::SHA512, &node.secret());
     let private = PrivateKey::from_private_key(&X25519, &hash.as_ref()[..32]).ok()?;
-    open(&shared_key(&private, ephemeral)?, sealed)?.try_into().ok()
+    open(&shared_key(&private, ephemeral)?, sealed)?
+        .try_into()
+        .ok()
 }
 
 /// A node's Ed25519 public key on the other form of the same curve: u = (1 + y) / (1 - y) (RFC 7748, 4.1).

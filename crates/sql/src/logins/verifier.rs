@@ -34,8 +34,8 @@ impl Verifier {
 
     /// As `pg_authid` has it, and [`Self::new`] takes it.
     pub(crate) fn text(&self) -> String {
-        let [salt, stored_key, server_key] =
-            [&self.salt[..], &self.stored_key, &self.server_key].map(|it| BASE64_STANDARD.encode(it));
+        let [salt, stored_key, server_key] = [&self.salt[..], &self.stored_key, &self.server_key]
+            .map(|it| BASE64_STANDARD.encode(it));
         format!(
             "SCRAM-SHA-256${}:{salt}${stored_key}:{server_key}",
             self.iterations
@@ -103,4 +103,3 @@ impl Verifier {
         })
     }
 }
-

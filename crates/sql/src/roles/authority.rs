@@ -119,14 +119,17 @@ impl Authority {
         let reads = self.is_unbound || self.inherits(READ_ALL_DATA);
         let writes = self.inherits(WRITE_ALL_DATA);
         let general: [(bool, &[Privilege]); 2] = match kind {
-            Kind::Table | Kind::Sequence => [(reads, &[Select]), (writes, &[Insert, Update, Delete])],
+            Kind::Table | Kind::Sequence => {
+                [(reads, &[Select]), (writes, &[Insert, Update, Delete])]
+            }
             _ => [
                 (self.is_unbound, &[Usage, Execute, Connect]),
                 ((reads || writes) && kind == Kind::Schema, &[Usage]),
             ],
         };
         for (_, privileges) in general.into_iter().filter(|it| it.0) {
-            granted.privileges = granted.privileges | Privileges::of(privileges) & kind.privileges();
+            granted.privileges =
+                granted.privileges | Privileges::of(privileges) & kind.privileges();
         }
         // A reader from before the feature could create nothing.
         if self.is_unbound {

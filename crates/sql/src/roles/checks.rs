@@ -25,7 +25,10 @@ pub fn kind_of(relation: &Relation) -> Kind {
 }
 
 pub fn permission_denied(noun: &str, name: &str) -> Error {
-    error!(INSUFFICIENT_PRIVILEGE, "permission denied for {noun} {name}")
+    error!(
+        INSUFFICIENT_PRIVILEGE,
+        "permission denied for {noun} {name}"
+    )
 }
 
 fn would_hide_rows(table: &str) -> Error {
@@ -43,20 +46,36 @@ impl Authority {
     /// What the grants on a relation's columns are filed under, by position.
     pub fn places_of_columns(relation: &Relation) -> Vec<Place> {
         match relation {
-            Relation::Table(table) => table.columns.iter().map(|it| Place::Column(it.oid)).collect(),
-            Relation::View(view) => (1..).take(view.query.columns.len()).map(Place::Column).collect(),
+            Relation::Table(table) => table
+                .columns
+                .iter()
+                .map(|it| Place::Column(it.oid))
+                .collect(),
+            Relation::View(view) => (1..)
+                .take(view.query.columns.len())
+                .map(Place::Column)
+                .collect(),
             Relation::Index(_) | Relation::Sequence(_) => Vec::new(),
         }
     }
 
     /// Whether it has a privilege on the columns at these positions, or with none given on any column.
-    pub fn holds_on_columns(&self, relation: &Relation, privilege: Privilege, at: &[usize]) -> bool {
+    pub fn holds_on_columns(
+        &self,
+        relation: &Relation,
+        privilege: Privilege,
+        at: &[usize],
+    ) -> bool {
         let (oid, kind) = (relation.oid(), kind_of(relation));
         if self.holds(oid, kind, privilege) {
             return true;
         }
         let places = Self::places_of_columns(relation);
-        let holds = |place: &Place| self.granted(oid, *place, kind).privileges.contains(privilege);
+        let holds = |place: &Place| {
+            self.granted(oid, *place, kind)
+                .privileges
+                .contains(privilege)
+        };
         match at {
             [] => places.iter().any(holds),
             _ => at.iter().all(|it| places.get(*it).is_some_and(holds)),
@@ -261,8 +280,12 @@ impl Runner {
         else {
             return error;
         };
-        let key = (table.foreign_keys()).find(|(it, _)| Some(&it.name) == error.constraint.as_ref());
-        let mut tables = key.map(|(_, key)| key.parent).into_iter().chain([table.oid]);
+        let key =
+            (table.foreign_keys()).find(|(it, _)| Some(&it.name) == error.constraint.as_ref());
+        let mut tables = key
+            .map(|(_, key)| key.parent)
+            .into_iter()
+            .chain([table.oid]);
         if tables.any(|it| authority.sight_of(it, &catalog) != FeedSight::Everything) {
             error.detail = None;
         }

@@ -62,7 +62,11 @@ impl RowJudge<'_> {
         }
         let (query, cache) = &self.queries[&table.oid];
         let (types, values) = ([Type::UUID], [Value::Uuid(row.0.to_be_bytes())]);
-        let run = || runner.execute(query, Inputs::new(cache, &types, &values))?.finish(runner);
+        let run = || {
+            runner
+                .execute(query, Inputs::new(cache, &types, &values))?
+                .finish(runner)
+        };
         match runner.resuming(&mut None, run) {
             Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => Ok(false),
             count => Ok(count? > 0),
@@ -75,7 +79,11 @@ impl RowJudge<'_> {
         }
         let (runner, catalog) = (self.runner, self.runner.catalog());
         let listed = listed.clone().loaded(runner)?;
-        let present = runner.transaction.snapshot().row_data(row)?.loaded(runner)?;
+        let present = runner
+            .transaction
+            .snapshot()
+            .row_data(row)?
+            .loaded(runner)?;
         let (Value::Jsonb(listed), Value::Jsonb(present)) = (listed, present) else {
             return Ok(false);
         };
@@ -87,7 +95,10 @@ impl RowJudge<'_> {
             let listed: Option<&Json> = listed.get(name);
             listed.is_some() && listed != present.get(name)
         };
-        Ok(!table.columns.iter().any(|it| is_input(it.oid) && differs(&it.name)))
+        Ok(!table
+            .columns
+            .iter()
+            .any(|it| is_input(it.oid) && differs(&it.name)))
     }
 
     fn shows_entry(&mut self, entry: &[Value], width: usize) -> Result<bool> {
@@ -123,7 +134,9 @@ impl Runner {
     /// If it is one of the lists of rows, its name and the position of the table's OID in its entries.
     fn list_to_sift(&self, relation: Oid) -> Option<(&'static str, usize)> {
         let authority = self.authority();
-        let list = administration::relations().iter().find(|it| it.oid == relation)?;
+        let list = administration::relations()
+            .iter()
+            .find(|it| it.oid == relation)?;
         let name = list.name.as_str();
         let has_rows = ABOUT_PRESENT_ROWS.contains(&name) || ABOUT_PAST_ROWS.contains(&name);
         (has_rows && !authority.is_superuser && !authority.is_unbound)
@@ -131,7 +144,11 @@ impl Runner {
     }
 
     /// The rows that the role may see of one of the `siding` schema's short relations.
-    pub fn listed_rows(&self, relation: Oid, snapshot: &Snapshot) -> Option<Result<Vec<Vec<Value>>>> {
+    pub fn listed_rows(
+        &self,
+        relation: Oid,
+        snapshot: &Snapshot,
+    ) -> Option<Result<Vec<Vec<Value>>>> {
         let rows = administration::rows(self, relation, snapshot)?;
         let Some((_, width)) = self.list_to_sift(relation) else {
             return Some(rows);
@@ -150,13 +167,15 @@ impl Runner {
             return administration::open(self, relation, snapshot, read);
         };
         let (authority, catalog) = (self.authority(), self.catalog());
-        let has_policies = catalog.tables().any(|it| authority.is_subject_to_policies(it.oid));
+        let has_policies = catalog
+            .tables()
+            .any(|it| authority.is_subject_to_policies(it.oid));
         if has_policies && ABOUT_PRESENT_ROWS.contains(&name) {
             let wanted = &[read.wanted, &[ROW_DATA]].concat();
-            let all = administration::open(self, relation, snapshot, &VirtualRead { wanted, ..*read })?;
-            let shown = all.and_then(|mut next| {
-                self.sifted(std::iter::from_fn(|| next().transpose()), width)
-            });
+            let all =
+                administration::open(self, relation, snapshot, &VirtualRead { wanted, ..*read })?;
+            let shown = all
+                .and_then(|mut next| self.sifted(std::iter::from_fn(|| next().transpose()), width));
             return Some(shown.map(|rows| {
                 let mut rows = rows.into_iter();
                 Box::new(move || Ok(rows.next())) as _
@@ -170,7 +189,9 @@ impl Runner {
         Some(all.map(|mut next| {
             let shown = move || {
                 let mut entries = std::iter::from_fn(|| next().transpose());
-                entries.find(|it| it.as_ref().map_or(true, &is_shown)).transpose()
+                entries
+                    .find(|it| it.as_ref().map_or(true, &is_shown))
+                    .transpose()
             };
             Box::new(shown) as _
         }))

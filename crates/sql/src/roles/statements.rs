@@ -114,7 +114,10 @@ impl Runner {
             self.set_attribute(role, Attribute::Unbound, true)?;
             self.set_membership(role, READ_ALL_DATA, Hold::Plainly)?;
             if options.login == Some(true) && options.superuser != Some(true) {
-                let notice = error!(SUCCESSFUL_COMPLETION, "role \"{name}\" may read every table");
+                let notice = error!(
+                    SUCCESSFUL_COMPLETION,
+                    "role \"{name}\" may read every table"
+                );
                 self.notice(notice.with_hint(super::WITHOUT_FEATURE));
             }
         }
@@ -154,7 +157,9 @@ impl Runner {
         if let Some(password) = &options.password {
             let password = password.as_deref().filter(|it| !it.is_empty());
             let digest = password.and_then(|it| it.strip_prefix("md5"));
-            if digest.is_some_and(|it| it.len() == 32 && it.chars().all(|it| it.is_ascii_hexdigit())) {
+            if digest
+                .is_some_and(|it| it.len() == 32 && it.chars().all(|it| it.is_ascii_hexdigit()))
+            {
                 return Err(Error::unsupported("a password that is hashed with MD5"));
             }
             let secret = Secret::plain(password.map(Verifier::new));
@@ -220,7 +225,14 @@ impl Runner {
         };
         let identity = self.values().identity;
         let login = self.session.activity.role;
-        if [self.authority().role, identity.current, identity.session, login].contains(&role) {
+        if [
+            self.authority().role,
+            identity.current,
+            identity.session,
+            login,
+        ]
+        .contains(&role)
+        {
             bail!(OBJECT_IN_USE, "current user cannot be dropped");
         } else if !is_own_role(role) && !is_fleets_role(role) {
             bail!(
@@ -263,7 +275,9 @@ impl Runner {
         if rights.has(group, Attribute::Superuser) {
             self.check_superuser("alter superusers")?;
         } else if !self.may_manage_roles()
-            && roles.iter().all(|it| self.membership(*it, group) != Hold::ToPassOn)
+            && roles
+                .iter()
+                .all(|it| self.membership(*it, group) != Hold::ToPassOn)
         {
             bail!(
                 INSUFFICIENT_PRIVILEGE,
@@ -290,7 +304,11 @@ impl Runner {
             );
         }
         let old = self.membership(member, group);
-        let new = old.max(if admin_option { Hold::ToPassOn } else { Hold::Plainly });
+        let new = old.max(if admin_option {
+            Hold::ToPassOn
+        } else {
+            Hold::Plainly
+        });
         if new == old {
             self.notice(error!(
                 SUCCESSFUL_COMPLETION,
@@ -332,7 +350,9 @@ impl Runner {
         if !rights.is_enabled() {
             return Err(needs_feature("siding.allow_on_tablets()"));
         }
-        let role = rights.role_named(name).ok_or_else(|| undefined_role(name))?;
+        let role = rights
+            .role_named(name)
+            .ok_or_else(|| undefined_role(name))?;
         if is_allowed && rights.has(role, Attribute::Superuser) {
             return Err(superuser_on_tablets());
         } else if !is_fleets_role(role) {
@@ -361,5 +381,6 @@ fn superuser_on_tablets() -> Error {
         INVALID_PARAMETER_VALUE,
         "a superuser cannot be allowed on tablets"
     );
-    error.with_hint("Whoever steals a tablet could guess its password there, and use it on a depot.")
+    error
+        .with_hint("Whoever steals a tablet could guess its password there, and use it on a depot.")
 }

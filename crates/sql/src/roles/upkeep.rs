@@ -23,7 +23,10 @@ struct Seen {
 }
 
 pub fn start(engine: &Arc<Engine>) {
-    let (weak, seen) = (Arc::downgrade(engine), Arc::new(Mutex::new(Seen::default())));
+    let (weak, seen) = (
+        Arc::downgrade(engine),
+        Arc::new(Mutex::new(Seen::default())),
+    );
     let store = engine.database.store();
     let listener = move |snapshot: &Snapshot| {
         let rights = Database::rights_of(snapshot);

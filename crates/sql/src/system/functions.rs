@@ -413,8 +413,12 @@ fn stored_expression(reader: &Reader, tree: &str, brackets: Brackets) -> Option<
         );
     };
     Some(match (part, definition) {
-        ("USING", Definition::Policy(it)) => reader.policy_condition(&it, it.using.as_ref()?, brackets)?,
-        ("CHECK", Definition::Policy(it)) => reader.policy_condition(&it, it.check.as_ref()?, brackets)?,
+        ("USING", Definition::Policy(it)) => {
+            reader.policy_condition(&it, it.using.as_ref()?, brackets)?
+        }
+        ("CHECK", Definition::Policy(it)) => {
+            reader.policy_condition(&it, it.check.as_ref()?, brackets)?
+        }
         ("DEFAULT", Definition::Column(column)) => reader.column_expression(&column, brackets)?,
         ("DEFAULT", Definition::Domain(domain)) => {
             reader.deparse_for_domain(&domain.default?.bound, brackets)
@@ -557,12 +561,24 @@ fn absent_features(library: &mut Library) {
     stable(library, &["pg_tablespace_location(oid) -> text"], |_| {
         Ok("".into())
     });
-    stable(library, &["pg_relation_is_publishable(regclass) -> bool"], |_| Ok(false.into()));
-    stable(library, &["row_security_active(T) -> bool for oid text"], |call| {
-        let reader = reader(call)?;
-        let table = relation_argument(&reader, call.value(0))?;
-        Ok(reader.runner.authority().is_subject_to_policies(table).into())
-    });
+    stable(
+        library,
+        &["pg_relation_is_publishable(regclass) -> bool"],
+        |_| Ok(false.into()),
+    );
+    stable(
+        library,
+        &["row_security_active(T) -> bool for oid text"],
+        |call| {
+            let reader = reader(call)?;
+            let table = relation_argument(&reader, call.value(0))?;
+            Ok(reader
+                .runner
+                .authority()
+                .is_subject_to_policies(table)
+                .into())
+        },
+    );
     library
         .set(
             "pg_partition_ancestors(regclass) -> relid regclass",

@@ -1,9 +1,9 @@
 //! The catalogs of schemas and comments, and of the things that a database has a fixed few of.
 
-use siding_tables::rights::{Kind, Place};
 use siding_tables::Oid;
 use siding_tables::catalog::{Comment, Definition, PUBLIC_SCHEMA};
-use siding_values::{Type, Value};
+use siding_tables::rights::{Kind, Place};
+use siding_values::Type;
 
 use super::declaration::{Rows, row, set};
 use super::{DATABASE, Reader, class};

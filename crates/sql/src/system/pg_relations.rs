@@ -1,12 +1,12 @@
 //! The catalogs that describe relations and their parts.
 
+use crate::roles::kind_of;
 use siding_tables::catalog::{
     Constraint, ConstraintKind, Deferral, Index, IndexKey, KeySource, ReferentialAction, Relation,
     ReplicaIdentity, Timing, Trigger,
 };
-use siding_tables::{Oid, Table};
 use siding_tables::rights::{Kind, Place, Subject, Topic};
-use crate::roles::kind_of;
+use siding_tables::{Oid, Table};
 use siding_values::{Type, Value};
 
 use super::declaration::{Rows, array_or_null, options, row, set};
@@ -71,7 +71,10 @@ impl Reader<'_> {
                 Origin::User(found) => (relation.oid, kind_of(found)),
                 Origin::System(_) => (relation.oid, Kind::Table),
             };
-            let is_on = |topic| self.rights.is_restricted(Subject::Object(relation.oid), &topic);
+            let is_on = |topic| {
+                self.rights
+                    .is_restricted(Subject::Object(relation.oid), &topic)
+            };
             set!(rows,
                 relowner: self.owner(owned), relacl: self.acl(relation.oid, Place::Whole, kind),
                 relrowsecurity: is_on(Topic::RowSecurity), relforcerowsecurity: is_on(Topic::ForcedRowSecurity),

@@ -23,7 +23,12 @@ const ROLES: Oid = 1260;
 pub fn acl_text(item: &AclItem, name_of: impl Fn(RoleId) -> String) -> String {
     let quoted = |role| match name_of(role) {
         _ if role == PUBLIC => String::new(),
-        name if name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_') => name,
+        name if name
+            .chars()
+            .all(|it| it.is_ascii_alphanumeric() || it == '_') =>
+        {
+            name
+        }
         name => format!("\"{}\"", name.replace('"', "\"\"")),
     };
     let mut letters = String::new();
@@ -31,7 +36,11 @@ pub fn acl_text(item: &AclItem, name_of: impl Fn(RoleId) -> String) -> String {
         letters.push(privilege.letter());
         letters.extend(item.options.contains(privilege).then_some('*'));
     }
-    format!("{}={letters}/{}", quoted(item.grantee), quoted(item.grantor))
+    format!(
+        "{}={letters}/{}",
+        quoted(item.grantee),
+        quoted(item.grantor)
+    )
 }
 
 impl Reader<'_> {
@@ -84,7 +93,8 @@ impl Reader<'_> {
 
     /// Fills `pg_roles`, `pg_authid`, `pg_user` or `pg_shadow`. Only a superuser sees verifiers, and only those that this node can read.
     pub(super) fn pg_roles(&self, name: &str, rows: &mut Rows) {
-        let has_passwords = ["pg_authid", "pg_shadow"].contains(&name) && self.runner.is_superuser();
+        let has_passwords =
+            ["pg_authid", "pg_shadow"].contains(&name) && self.runner.is_superuser();
         let logins = &self.runner.engine().logins;
         let verifiers = has_passwords.then(|| logins.verifiers(&self.rights));
         for (role, role_name) in self.roles() {
@@ -93,8 +103,14 @@ impl Reader<'_> {
                 Some(verifier_of) => verifier_of(role).map(|it| it.text()),
                 None => Some("********".to_owned()),
             };
-            let until = self.rights.limit(role, &Topic::ValidUntil).map(Value::TimestampTz);
-            let settings = self.rights.settings(role).map(|it| (it.0.clone(), it.1.clone()));
+            let until = self
+                .rights
+                .limit(role, &Topic::ValidUntil)
+                .map(Value::TimestampTz);
+            let settings = self
+                .rights
+                .settings(role)
+                .map(|it| (it.0.clone(), it.1.clone()));
             let settings = options(&Vec::from_iter(settings));
             let can_login = self.rights.has(role, Attribute::Login);
             if ["pg_roles", "pg_authid"].contains(&name) {
@@ -139,14 +155,20 @@ impl Reader<'_> {
 
     pub(super) fn pg_group(&self, rows: &mut Rows) {
         let memberships = self.memberships();
-        for (role, name) in self.roles().filter(|it| !self.rights.has(it.0, Attribute::Login)) {
+        for (role, name) in self
+            .roles()
+            .filter(|it| !self.rights.has(it.0, Attribute::Login))
+        {
             let members = memberships.iter().filter(|it| it.0 == role).map(|it| it.1);
             row!(rows, groname: name, grosysid: role, grolist: Value::array(members));
         }
     }
 
     pub(super) fn pg_shseclabel(&self, rows: &mut Rows) {
-        for (role, _) in self.roles().filter(|it| self.rights.has(it.0, Attribute::OnTablets)) {
+        for (role, _) in self
+            .roles()
+            .filter(|it| self.rights.has(it.0, Attribute::OnTablets))
+        {
             row!(rows, objoid: role, classoid: ROLES, provider: "siding", label: ON_TABLETS);
         }
     }
@@ -156,7 +178,9 @@ impl Reader<'_> {
         let mut oids = 1..;
         for (role, _) in self.roles() {
             for (place, kind) in self.runner.default_privileges_of(role) {
-                let Place::Future { schema, .. } = place else { continue };
+                let Place::Future { schema, .. } = place else {
+                    continue;
+                };
                 let mut acl = self.rights.acl(Subject::Role(role), place, kind);
                 acl.sort_by_key(|it| it.grantee.min(OWNER + 1));
                 row!(rows,
@@ -176,7 +200,9 @@ impl Reader<'_> {
 
     pub(super) fn pg_policy(&self, rows: &mut Rows) {
         for policy in self.catalog.policies() {
-            let tree = |part, it: &Option<PolicyCondition>| it.as_ref().map(|_| node_tree(part, policy.oid));
+            let tree = |part, it: &Option<PolicyCondition>| {
+                it.as_ref().map(|_| node_tree(part, policy.oid))
+            };
             row!(rows,
                 oid: policy.oid, polname: &policy.name, polrelid: policy.table, polpermissive: policy.is_permissive,
                 polcmd: ['*', 'r', 'a', 'w', 'd'][policy.command as usize],
@@ -192,9 +218,12 @@ impl Reader<'_> {
                 continue;
             };
             let names = self.roles_of_policy(policy).into_iter();
-            let mut names = Vec::from_iter(names.map(|it| self.rights.name(it).unwrap_or("public")));
+            let mut names =
+                Vec::from_iter(names.map(|it| self.rights.name(it).unwrap_or("public")));
             names.sort_unstable();
-            let text = |it: &Option<PolicyCondition>| self.policy_condition(policy, it.as_ref()?, Brackets::All);
+            let text = |it: &Option<PolicyCondition>| {
+                self.policy_condition(policy, it.as_ref()?, Brackets::All)
+            };
             row!(rows, schemaname: self.schema_name(self.catalog.schema_of(table)), tablename: table.name());
             set!(rows,
                 policyname: &policy.name, permissive: if policy.is_permissive { "PERMISSIVE" } else { "RESTRICTIVE" },

@@ -5,11 +5,11 @@ use siding_tables::catalog::{Parameter, ParameterMode};
 use siding_tables::rights::{Kind, Place};
 use siding_values::{Body, Type, Value, Volatility, builtins};
 
+use super::Reader;
 use super::declaration::{Rows, options, row};
 use super::pg_objects::language_oid;
 use super::pg_relations::node_tree;
 use super::routines::declared;
-use super::Reader;
 
 impl Reader<'_> {
     pub(super) fn pg_proc(&self, rows: &mut Rows) {
@@ -37,7 +37,8 @@ impl Reader<'_> {
                     .element()
                     .unwrap_or_else(|| last.data_type.clone())
             });
-            let goes_by_name = routine.security_definer && self.rights.stated_owner(function.oid).is_none();
+            let goes_by_name =
+                routine.security_definer && self.rights.stated_owner(function.oid).is_none();
             let owner = routine.owner.as_ref().filter(|_| goes_by_name);
             let owner = owner.and_then(|name| self.find_role(name).ok());
             row!(rows,

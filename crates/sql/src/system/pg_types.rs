@@ -127,7 +127,10 @@ impl Reader<'_> {
             else {
                 continue;
             };
-            let owned = self.catalog.user_type(ty.oid()).map_or(relation.oid, UserType::oid);
+            let owned = self
+                .catalog
+                .user_type(ty.oid())
+                .map_or(relation.oid, UserType::oid);
             self.add_own_type(rows, &ty, relation.schema, owned);
             set!(rows, typrelid: relation.oid);
         }

@@ -226,7 +226,11 @@ impl Reader<'_> {
             .map(|setting| (setting.name.clone(), setting.value.clone()));
         let of_roles = self.roles().map(|(role, _)| {
             let settings = self.rights.settings(role);
-            (0, role, Vec::from_iter(settings.map(|it| (it.0.clone(), it.1.clone()))))
+            (
+                0,
+                role,
+                Vec::from_iter(settings.map(|it| (it.0.clone(), it.1.clone()))),
+            )
         });
         for (database, role, settings) in of_roles.chain([(DATABASE, 0, of_database.collect())]) {
             if !settings.is_empty() {

@@ -21,7 +21,10 @@ impl Visitor for Columns<'_> {
         let input = condition.inputs.get((number as usize).wrapping_sub(1));
         let column = input.and_then(|it| table.position_of(*it));
         let column = column.map(|it| table.columns[it].name.clone());
-        *expr = Expr::Column([table.name.clone()].into_iter().chain(column).collect(), position);
+        *expr = Expr::Column(
+            [table.name.clone()].into_iter().chain(column).collect(),
+            position,
+        );
     }
 }
 

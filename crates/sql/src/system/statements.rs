@@ -14,7 +14,11 @@ use crate::runner::Runner;
 
 /// For a view with its indexes and triggers, or for an index, a constraint, a trigger, a generated column or a function.
 pub(crate) fn statements_for(runner: &Runner, catalog: Arc<Catalog>, oid: Oid) -> Option<String> {
-    Reader { runner, catalog }.statements_for(oid)
+    Reader {
+        catalog,
+        ..Reader::new(runner)
+    }
+    .statements_for(oid)
 }
 
 impl Reader<'_> {

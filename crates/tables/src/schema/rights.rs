@@ -171,10 +171,12 @@ impl Rights {
 
     /// The roles that have been granted to `member`, and how.
     pub fn memberships(&self, member: RoleId) -> impl Iterator<Item = (RoleId, Hold)> {
-        let all = self.topics(Subject::Role(member)).filter_map(|it| match it {
-            (Topic::MemberOf(role), Value::Held { hold, .. }) => Some((*role, *hold)),
-            _ => None,
-        });
+        let all = self
+            .topics(Subject::Role(member))
+            .filter_map(|it| match it {
+                (Topic::MemberOf(role), Value::Held { hold, .. }) => Some((*role, *hold)),
+                _ => None,
+            });
         all.filter(|(role, hold)| *hold != Hold::Not && self.name(*role).is_some())
     }
 

@@ -118,7 +118,11 @@ fn has_privilege(call: &Call) -> Result<Value> {
 }
 
 /// The object, if it exists, with the columns that count. One that is named by text must exist.
-fn find(reader: &Reader, kind: &str, arguments: &[Value]) -> Result<Option<(Oid, Kind, Vec<Place>)>> {
+fn find(
+    reader: &Reader,
+    kind: &str,
+    arguments: &[Value],
+) -> Result<Option<(Oid, Kind, Vec<Place>)>> {
     let oid_as = |ty: &Type| match arguments[0].as_str() {
         Some(name) => object_oid(reader.runner, ty, name),
         None => Ok(arguments[0].as_int().unwrap_or(0) as Oid),
@@ -140,9 +144,16 @@ fn find(reader: &Reader, kind: &str, arguments: &[Value]) -> Result<Option<(Oid,
         }
         ("type", _) => {
             let ty = reader.runner.type_by_oid(oid_as(&Type::REGTYPE)?);
-            let element = ty.as_ref().filter(|it| it.is_array()).and_then(Type::element);
+            let element = ty
+                .as_ref()
+                .filter(|it| it.is_array())
+                .and_then(Type::element);
             let oid = element.as_ref().or(ty.as_ref()).map_or(0, Type::oid);
-            (if is_users(oid) { oid } else { 0 }, Kind::Type, ty.is_some())
+            (
+                if is_users(oid) { oid } else { 0 },
+                Kind::Type,
+                ty.is_some(),
+            )
         }
         _ => return find_relation(reader, kind, arguments),
     };
@@ -166,7 +177,9 @@ fn find_relation(
             bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", relation.name)
         }
         ("column", name) => {
-            columns.retain(|it| name == Some(&it.name) || Some(it.number.into()) == arguments[1].as_int());
+            columns.retain(|it| {
+                name == Some(&it.name) || Some(it.number.into()) == arguments[1].as_int()
+            });
             match (name, &columns[..]) {
                 (Some(name), []) => bail!(
                     UNDEFINED_COLUMN,
@@ -180,8 +193,16 @@ fn find_relation(
         ("any_column", _) => {}
         _ => columns.clear(),
     }
-    let kind = if relation.kind == 'S' { Kind::Sequence } else { Kind::Table };
-    Ok(Some((relation.oid, kind, columns.iter().map(|it| it.place()).collect())))
+    let kind = if relation.kind == 'S' {
+        Kind::Sequence
+    } else {
+        Kind::Table
+    };
+    Ok(Some((
+        relation.oid,
+        kind,
+        columns.iter().map(|it| it.place()).collect(),
+    )))
 }
 
 fn has_role(call: &Call) -> Result<Value> {
@@ -193,8 +214,17 @@ fn has_role(call: &Call) -> Result<Value> {
         name => reader.find_role(name.as_str().unwrap_or_default())?,
     };
     let (rights, mut has_any) = (&reader.rights, member.is_superuser);
-    for written in arguments[1].as_str().unwrap_or_default().split(',').map(str::trim) {
-        let is_admin = |it: &Oid| rights.memberships(*it).any(|it| it == (role, Hold::ToPassOn));
+    for written in arguments[1]
+        .as_str()
+        .unwrap_or_default()
+        .split(',')
+        .map(str::trim)
+    {
+        let is_admin = |it: &Oid| {
+            rights
+                .memberships(*it)
+                .any(|it| it == (role, Hold::ToPassOn))
+        };
         let lower = written.to_ascii_lowercase();
         has_any |= match lower.split_once(' ').unwrap_or((&lower, "")) {
             ("usage", "") => member.acts_as(role),
@@ -242,5 +272,7 @@ fn default_rights(call: &Call) -> Result<Value> {
     };
     let owner = reader(call)?.role_name(call.oid(1));
     let owner = owner.unwrap_or_else(|| call.oid(1).to_string());
-    Ok(Value::array(items.iter().map(|it| acl_text(it, |_| owner.clone()))))
+    Ok(Value::array(
+        items.iter().map(|it| acl_text(it, |_| owner.clone())),
+    ))
 }

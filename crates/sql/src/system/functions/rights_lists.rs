@@ -13,7 +13,9 @@ fn explode(call: &Call) -> Result<Rows> {
         "" => Ok(0),
         _ if name.starts_with('"') => call.context.object_oid(&Type::REGROLE, name),
         // Capitals have no quotes here.
-        _ => call.context.object_oid(&Type::REGROLE, &format!("\"{name}\"")),
+        _ => call
+            .context
+            .object_oid(&Type::REGROLE, &format!("\"{name}\"")),
     };
     let mut rows = Vec::new();
     for item in call.array(0).elements() {

@@ -13,9 +13,18 @@ use crate::system::relations::Listed;
 
 impl Reader<'_> {
     /// Whether the role owns a relation, or has any privilege on it or on one of these columns.
-    pub(super) fn has_any_privilege(&self, relation: &Listed, columns: impl Iterator<Item = Place>) -> bool {
+    pub(super) fn has_any_privilege(
+        &self,
+        relation: &Listed,
+        columns: impl Iterator<Item = Place>,
+    ) -> bool {
         let authority = self.runner.authority();
-        let holds = |place| !authority.granted(relation.oid, place, Kind::Table).privileges.is_empty();
+        let holds = |place| {
+            !authority
+                .granted(relation.oid, place, Kind::Table)
+                .privileges
+                .is_empty()
+        };
         self.catalog.relation(relation.oid).is_none()
             || authority.owns(relation.oid)
             || [Place::Whole].into_iter().chain(columns).any(holds)
@@ -43,7 +52,9 @@ impl Reader<'_> {
     /// `with_public` also lists what another role has granted to `PUBLIC`.
     pub(super) fn table_privileges(&self, rows: &mut Rows, with_public: bool) {
         for relation in self.tables_and_views() {
-            let acl = self.rights.acl(Subject::Object(relation.oid), Place::Whole, Kind::Table);
+            let acl = self
+                .rights
+                .acl(Subject::Object(relation.oid), Place::Whole, Kind::Table);
             for (item, privilege) in self.visible_grants(&relation, &acl, with_public) {
                 self.add_grant(rows, &relation, &item, privilege);
                 set!(rows, with_hierarchy: yes_or_no(privilege == Privilege::Select));
@@ -53,12 +64,23 @@ impl Reader<'_> {
 
     pub(super) fn column_privileges(&self, rows: &mut Rows, with_public: bool) {
         for relation in self.tables_and_views() {
-            let acl = |place| self.rights.acl(Subject::Object(relation.oid), place, Kind::Table);
+            let acl = |place| {
+                self.rights
+                    .acl(Subject::Object(relation.oid), place, Kind::Table)
+            };
             for column in self.attributes(&relation) {
-                let (items, mut seen) = ([acl(Place::Whole), acl(column.place())].concat(), BTreeSet::new());
+                let (items, mut seen) = (
+                    [acl(Place::Whole), acl(column.place())].concat(),
+                    BTreeSet::new(),
+                );
                 for (item, privilege) in self.visible_grants(&relation, &items, with_public) {
                     if Privileges::OF_COLUMN.contains(privilege)
-                        && seen.insert((item.grantee, item.grantor, privilege, item.hold(privilege)))
+                        && seen.insert((
+                            item.grantee,
+                            item.grantor,
+                            privilege,
+                            item.hold(privilege),
+                        ))
                     {
                         self.add_grant(rows, &relation, &item, privilege);
                         set!(rows, column_name: &column.name);
@@ -68,15 +90,24 @@ impl Reader<'_> {
         }
     }
 
-    fn visible_grants(&self, relation: &Listed, acl: &[AclItem], with_public: bool) -> Vec<(AclItem, Privilege)> {
+    fn visible_grants(
+        &self,
+        relation: &Listed,
+        acl: &[AclItem],
+        with_public: bool,
+    ) -> Vec<(AclItem, Privilege)> {
         let (authority, owner) = (self.runner.authority(), self.rights.owner(relation.oid));
         let is_own = |role: RoleId| match role {
             PUBLIC => with_public,
             OWNER => authority.acts_as(owner),
             role => authority.acts_as(role),
         };
-        let visible = acl.iter().filter(|it| is_own(it.grantee) || is_own(it.grantor));
-        visible.flat_map(|it| it.privileges.iter().map(|privilege| (*it, privilege))).collect()
+        let visible = acl
+            .iter()
+            .filter(|it| is_own(it.grantee) || is_own(it.grantor));
+        visible
+            .flat_map(|it| it.privileges.iter().map(|privilege| (*it, privilege)))
+            .collect()
     }
 
     fn add_grant(&self, rows: &mut Rows, relation: &Listed, item: &AclItem, privilege: Privilege) {

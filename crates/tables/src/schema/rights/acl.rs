@@ -118,7 +118,9 @@ impl Kind {
     pub fn privileges(self) -> Privileges {
         use Privilege::*;
         Privileges::of(match self {
-            Self::Table => &[Insert, Select, Update, Delete, Truncate, References, Trigger],
+            Self::Table => &[
+                Insert, Select, Update, Delete, Truncate, References, Trigger,
+            ],
             Self::Sequence => &[Select, Update, Usage],
             Self::Function => &[Execute],
             Self::Type => &[Usage],
@@ -272,6 +274,9 @@ impl Rights {
         };
         let range = move || end(0, Privilege::Insert)..=end(RoleId::MAX, Privilege::Connect);
         let topics = self.subjects.get(&subject).into_iter();
-        topics.flat_map(move |it| it.range(range()).map(|(topic, stated)| (topic, &stated.value)))
+        topics.flat_map(move |it| {
+            it.range(range())
+                .map(|(topic, stated)| (topic, &stated.value))
+        })
     }
 }

@@ -113,7 +113,10 @@ pub enum Place {
     /// A table's by its OID, and a view's by its number.
     Column(Oid),
     /// The objects that the subject, a role, goes on to create: in this schema, or with 0 anywhere.
-    Future { schema: Oid, kind: Kind },
+    Future {
+        schema: Oid,
+        kind: Kind,
+    },
 }
 
 /// The kinds of object that have privileges.
@@ -160,7 +163,10 @@ pub enum Value {
     Restricted(bool),
     Limit(i64),
     /// `rank` orders the grants of one object as they were made.
-    Held { hold: Hold, rank: u32 },
+    Held {
+        hold: Hold,
+        rank: u32,
+    },
     Text(Option<String>),
     Secret(Option<Vec<u8>>),
     Owner(Option<RoleId>),

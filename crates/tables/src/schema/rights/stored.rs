@@ -199,7 +199,9 @@ mod tests {
                 }
                 let cells = &depots[own];
                 let is_lifted = |it: &ColumnId| cells.keys().any(|by| known_later[by].contains(it));
-                let is_allowed = cells.keys().all(|it| !refusals.contains(it) || is_lifted(it));
+                let is_allowed = cells
+                    .keys()
+                    .all(|it| !refusals.contains(it) || is_lifted(it));
                 let expected = (!cells.is_empty()).then_some(Value::Allowed(is_allowed));
                 assert_eq!(stated(cells).map(|it| it.value), expected, "seed {seed}");
             }
