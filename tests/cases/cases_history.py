@@ -210,7 +210,7 @@ def history_outlasts_a_damaged_database(f):
 @case("held", "SCHEMA-1")
 def history_is_read_like_a_table_and_cannot_be_changed(f):
     depot = f.add("depot")
-    depot.run([*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'first')", "DELETE FROM defects", "CREATE USER reader"])
+    depot.run([*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'first')", "DELETE FROM defects", "CREATE USER reader IN ROLE pg_read_all_data"])
     with connect(depot.port) as conn:
         conn.execute("SET ROLE reader")
         f.expect(conn.execute(NOTES).fetchall() == [("first",)], "reads: a role that may read every table cannot")

@@ -78,7 +78,7 @@ def psql_restores_every_rule(f):
     """Even for a login that only writes. The new fleet's dump is the same, and the same copies are refused."""
     def restore(depot, restored, _):
         restored.run(APP)
-        psql(restored, client(depot, "pg_dump"), user="app")
+        psql(restored, client(depot, "pg_dump", "--no-owner"), user="app")
     depot, restored = restore_beside_a_tablet(f, restore)
     labels = [[line for line in client(node, "pg_dump").splitlines() if "LABEL FOR" in line] for node in (depot, restored)]
     f.expect(labels[0] == labels[1], f"same-dump: {set(labels[0]) ^ set(labels[1])}")
@@ -128,7 +128,7 @@ def dump_rules_gives_the_calls_in_an_order_that_runs(f):
 def label_that_is_no_list_of_rules_changes_nothing(f):
     """Nor can a writer use a label to change a table that has rows or rules."""
     depot = f.add("depot")
-    depot.run([*DEFECTS, *APP, "CREATE TABLE t (a int); CREATE TABLE filled AS SELECT 1 AS a; CREATE VIEW v AS TABLE t"])
+    depot.run([*DEFECTS, "CREATE TABLE t (a int); CREATE TABLE filled AS SELECT 1 AS a; CREATE VIEW v AS TABLE t", *APP])
     before = depot.rows("TABLE siding.rules")
     labels = {"secret": "22023", "[[]]": "22023", '[["age", "-1"]]': "22023", '[["all_scopes"]]': "22023", '[["sync_mode"]]': "22023",
               '[["scope_column(1); DROP TABLE t; --"]]': "22023", '[["scope_column", "a"], ["replication", "up"]]': "22023",

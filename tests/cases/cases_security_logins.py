@@ -68,11 +68,11 @@ INVITE = "siding.create_invite()"
 def no_code_of_a_writer_administers(f):
     """Wherever a writer leaves its code, an administrator who comes across it is refused. The administrator's own code works."""
     depot = f.add("depot")
-    depot.run([*APP, "CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)",
+    depot.run(["CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)",
                "CREATE TABLE photos (image bytea)", "SELECT siding.set_attachment('photos', 'image')", "INSERT INTO photos VALUES ('x')",
                f"CREATE FUNCTION mine() RETURNS text LANGUAGE sql AS 'SELECT {INVITE}'",
                f"CREATE FUNCTION replaced() RETURNS text LANGUAGE sql AS 'SELECT {INVITE}'",
-               f"CREATE FUNCTION altered() RETURNS text LANGUAGE sql AS 'SELECT {INVITE}'"])
+               f"CREATE FUNCTION altered() RETURNS text LANGUAGE sql AS 'SELECT {INVITE}'", *APP])
     traps = [
         ([RAISE_APP], "SELECT evil()"),
         ([], "DO $$ BEGIN PERFORM evil(); END $$"),
@@ -140,7 +140,7 @@ def overload_of_a_catalog_function_chooses_what_is_executed(f):
 def overload_of_an_administrators_function_chooses_what_it_executes(f):
     """The same for a function that the administrator wrote. A writer may replace that one too."""
     depot = f.add("depot")
-    depot.run([*APP, "CREATE FUNCTION command(text) RETURNS text RETURN 'SELECT 1'"])
+    depot.run(["CREATE FUNCTION command(text) RETURNS text RETURN 'SELECT 1'", *APP])
     with log_in(depot, "app", "app") as app, log_in(depot, "siding", fleet.PASSWORD) as administrator:
         attempt(app, "CREATE FUNCTION command(varchar) RETURNS text RETURN 'ALTER ROLE app SUPERUSER'")
         attempt(administrator, "DO $$ BEGIN EXECUTE command('x'::varchar); END $$")
@@ -151,7 +151,7 @@ def overload_of_an_administrators_function_chooses_what_it_executes(f):
 def replaced_function_chooses_what_an_administrator_executes(f):
     """A procedure executes what its helper returns. That works until a writer replaces the helper, by whatever way the text goes."""
     depot = f.add("depot")
-    depot.run([*APP, "CREATE FUNCTION command() RETURNS text IMMUTABLE RETURN 'CREATE ROLE honest'",
+    depot.run(["CREATE FUNCTION command() RETURNS text IMMUTABLE RETURN 'CREATE ROLE honest'", *APP,
                "CREATE PROCEDURE run(text) LANGUAGE plpgsql AS 'BEGIN COMMIT; EXECUTE $1; END'"])
     with log_in(depot, "app", "app") as app, log_in(depot, "siding", fleet.PASSWORD) as administrator:
         f.expect(attempt(administrator, "CALL run(command())") is None, "own: the administrator's own text was refused")

@@ -1,7 +1,7 @@
 """Who may change the schema. `it_cannot_change_the_schema_or_the_membership` in crates/net forges a definition."""
 
 from rig import answer, case, until
-from steps_security import APP, attempt, log_in
+from steps_security import WRITER, attempt, log_in
 
 SCHEMA = [
     "CREATE TABLE defects (id int PRIMARY KEY, region int, note text)",
@@ -36,7 +36,7 @@ CHANGES = [
 
 def expect_no_change_on(f, node, depot):
     before = depot.one("SELECT siding.fingerprint()")
-    node.run(APP)
+    node.run([*WRITER, "GRANT pg_read_all_data TO app"])
     with log_in(node, "app", "app") as app:
         for sql in CHANGES:
             states = [attempt(app, sql), node.state(sql)]

@@ -73,12 +73,10 @@ def only_arguments_that_were_left_out_take_new_defaults(f):
 
 
 @case("wrong", "DEFINER-1")
-def definer_that_would_answer_otherwise_is_refused(f):
+def definer_answers_as_its_owner(f):
     define = "CREATE OR REPLACE FUNCTION who() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT CURRENT_USER'"
-    session(f, define, "CREATE USER report", ("ALTER FUNCTION who OWNER TO report", "ERROR 0A000"), "ALTER FUNCTION who OWNER TO siding",
-            "CREATE USER app", "GRANT pg_write_all_data TO app", "SET ROLE app", ("SELECT who()", "siding"),
-            f"{define} STABLE", ("ALTER FUNCTION who OWNER TO siding", "ERROR 42501"), "RESET ROLE", ("SELECT who()", "app"),
-            "SET search_path = ''; SET check_function_bodies = off", "ALTER FUNCTION public.who OWNER TO report")
+    same_as_postgresql(f, define, "CREATE USER report", "ALTER FUNCTION who OWNER TO report", "CREATE USER app", "GRANT pg_write_all_data TO app",
+                       "SET ROLE app", "SELECT who()", f"{define} STABLE", "ALTER FUNCTION who OWNER TO app", "RESET ROLE", "SELECT who()")
 
 
 def ranking_times_out(f, function):
@@ -152,13 +150,13 @@ def current_user_is_the_owner_of_the_innermost_definer(f):
 
 @case("wrong", "DEFINER-1")
 def definer_names_its_owner_on_a_node_that_lacks_that_login(f):
-    _, tablet = f.pair("CREATE FUNCTION who() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT user'", "ALTER FUNCTION who OWNER TO auditor")
+    _, tablet = f.pair("CREATE USER auditor", "CREATE FUNCTION who() RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT user'", "ALTER FUNCTION who OWNER TO auditor")
     f.expect((got := tablet.rows("SELECT who(), user")) == [("auditor", "siding")], f"answer: {got}")
 
 
 @case("held", "DEFINER-1")
-def any_writer_on_a_tablet_may_repeat_a_functions_definition(f):
+def owner_on_a_tablet_may_repeat_a_functions_definition(f):
     define = "CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'"
-    _, tablet = f.pair(define)
-    state = tablet.state(f"CREATE USER app; GRANT pg_write_all_data TO app; COMMIT; SET ROLE app; {define}; ALTER FUNCTION one OWNER TO app")
+    _, tablet = f.pair(define, "CREATE USER app", "GRANT CREATE ON SCHEMA public TO app", "ALTER FUNCTION one OWNER TO app")
+    state = tablet.state(f"SET ROLE app; {define}; ALTER FUNCTION one OWNER TO app")
     f.expect(not state, f"accepted: {state}")

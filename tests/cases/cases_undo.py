@@ -106,7 +106,7 @@ def undo_puts_back_keys_that_were_swapped(f):
 
 @case("held")
 def undo_checks_constraints_and_rights(f):
-    depot, tablet = f.pair(*RAIL, "CREATE USER clerk")
+    depot, tablet = f.pair(*RAIL, "CREATE USER clerk IN ROLE pg_read_all_data")
     second = f.add("second", [depot])
     f.settle()
     parent = run(depot, "INSERT INTO sites (id, region) VALUES (1, 1)")

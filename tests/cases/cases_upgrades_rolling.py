@@ -4,7 +4,7 @@ import os
 from cases_upgrades_faults import cut_short, expect_whole, fill_up, refusal, saved_tablet
 from cases_upgrades_saved import Upgraded
 from rig import LAN, Profile, Skip, answer, by_hand, case, fleet, until
-from steps_security import APP, log_in
+from steps_security import WRITER, log_in
 from steps_store import small_disk
 from steps_sync import DEFECTS, back_up, bulk, comes_to, founder, leave, listening, restore
 from steps_upgrades import answers, build, metrics, status
@@ -148,7 +148,7 @@ def node_that_was_once_mended_keeps_its_logins(f):
     """The earlier release has replaced a tablet's damaged database."""
     upgrade = begin_with_old_release(f)
     depot, tablet = f.pair(*DEFECTS)
-    tablet.run(APP)
+    tablet.run(WRITER)
     tablet.stop()
     (tablet.dir / "rows" / "CURRENT").unlink()
     tablet.start()

@@ -8,9 +8,11 @@ import psycopg
 
 import fleet
 
-# Logins that may write, and are not administrators.
-
-APP = ["CREATE USER app PASSWORD 'app'", "GRANT pg_write_all_data TO app"]
+# A login that may write, and is no administrator. Before roles, it also read and owned everything.
+WRITER = ["CREATE USER app PASSWORD 'app'", "GRANT pg_write_all_data TO app"]
+# The same with roles. It gets what has been created so far.
+APP = [*WRITER, "GRANT pg_read_all_data TO app", "GRANT CREATE ON SCHEMA public TO app", "GRANT CREATE ON DATABASE siding TO app",
+       "REASSIGN OWNED BY siding TO app"]
 
 
 def log_in(node, user, password):

@@ -1,0 +1,35 @@
+# Roles, privileges and row security
+
+## The problem
+
+Up to 0.6.0 a login belonged to one node and read everything. A thousand tablets needed a thousand `CREATE USER`, and an application's login could empty its own audit table.
+
+## Decisions
+
+**Rights are facts in signed tables, and not definitions in the catalog.** A definition needs the right to change the schema, and an operator must be able to lock a login
+out while the schema's owner is away. A fact is one attribute, membership, grant or owner. Its cell is never overwritten: it names the cells that it replaces.
+So every node can see that two statements were concurrent, and takes the safer. Last-writer-wins would let a clock undo a `REVOKE`. Two passwords have no safer side, so neither works.
+
+**Policies are definitions,** because they depend on columns and functions as a view does.
+
+**Verifiers are encrypted, and not kept in a scope.** Regional depots need them, and no scope reaches all depots and no tablet. So they travel everywhere under a key that
+is wrapped for each depot's own key. A role that is allowed on tablets has its verifier published in clear. Taking that back cannot make a tablet forget.
+
+**Three layers: the fleet's facts, the node's, and the session's** (for temporary objects). The first login and a tablet's own roles are the node's, so a node can always be administered alone.
+A node's own role hides the fleet's of the same name. The other way round, a `CREATE USER` at the office would lock a tablet's application out.
+
+**Earlier logins stay unbound.** They read everything and pass policies until they are told otherwise. Enabling the feature must not stop an application on a tablet that nobody can reach.
+
+**The verdict is reached when a statement is bound.** The binder collects what the statement needs (`query/src/needs.rs`), and one place judges it (`sql/src/roles/authority.rs`). A cached plan only compares a version
+of the rights, and its role. DDL is judged in `sql/src/ddl/authorize.rs`.
+
+**A policy is a barrier in the plan.** Only conditions that cannot fail or tell anything pass below it (`query/src/planner/barriers.rs`), so a look-up by key still uses its index. `EXPLAIN` gives no counts under
+a policy, and `ON CONFLICT DO UPDATE` checks the existing row before its `WHERE`. PostgreSQL leaks in both.
+
+**The history is hidden under a policy.** A policy judges a row as it is, with the other tables as they are, so it says nothing sound about earlier values.
+
+**Merges ask for no privilege.** A node cannot prove which login wrote a row, and refusing offline work for a right that was taken later would lose it.
+
+## Tests
+
+`cases_roles_differential.py` compares random statements with PostgreSQL, on a depot and on an offline tablet. `cases_roles.py` has what PostgreSQL cannot judge.
