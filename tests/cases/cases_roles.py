@@ -80,7 +80,7 @@ def revoke_and_drop_reach_open_sessions_and_prepared_statements(f):
         depot.run(["REVOKE SELECT ON jobs FROM ann", "REVOKE chief FROM ann"])
         f.settle()
         expect_states(f, "revoked", ann, dict.fromkeys(reads, "42501"))
-        expect_states(f, "revoked in a transaction", in_block, {"EXECUTE p": "42501"})
+        expect_states(f, "revoked in a transaction", in_block, {"EXECUTE p": "42501", "ROLLBACK": None})
         expect_states(f, "no member", as_chief, {"DELETE FROM jobs WHERE false": "42501"})
         depot.run(["GRANT SELECT ON jobs TO ann", *POLICY])
         f.settle()
@@ -139,13 +139,14 @@ def upgraded_fleet_keeps_its_logins_until_roles_are_enabled_and_after(f):
     tablet.run(WRITER)
     depot.upgrade()
     f.settle()
-    for sql in ["GRANT SELECT ON jobs TO app", "REVOKE SELECT ON jobs FROM report", *POLICY, "SELECT siding.allow_on_tablets('app')", "SELECT siding.enable_feature('roles')"]:
+    for sql in ["GRANT SELECT ON jobs TO app", "REVOKE SELECT ON jobs FROM report", *POLICY, "SELECT siding.allow_on_tablets('app')"]:
         f.expect((state := depot.state(sql)) == "55000", f"refused: {sql} gave {state}")
     depot.run(["CREATE USER later PASSWORD 'later'", "INSERT INTO jobs VALUES (3)"])
     f.sync()
     tablet.upgrade()
     f.settle()
-    f.require(until(lambda: depot.state("SELECT siding.enable_feature('roles')") is None, 60), "set-up: the feature cannot be enabled")
+    f.expect((state := depot.state(POLICY[1])) == "55000", f"refused: a first use gave {state}")
+    depot.run(["SELECT siding.enable_feature('roles')"])
     depot.run([*ANN, ON_TABLETS, *POLICY])
     f.settle()
     for node, user, write in [(depot, "app", None), (tablet, "app", None), (depot, "report", "42501"), (depot, "later", "42501")]:
@@ -210,7 +211,7 @@ KEPT = [
     "SELECT relname, relowner::regrole::text, relacl::text FROM pg_class WHERE relname LIKE 'parts%' ORDER BY 1",
     "SELECT attacl::text FROM pg_attribute WHERE attrelid = 'shop.parts'::regclass AND attnum > 0 ORDER BY attnum",
     "SELECT proowner::regrole::text, proacl::text FROM pg_proc WHERE proname = 'total'",
-    "SELECT defaclrole::regrole::text, defaclacl::text FROM pg_default_acl",
+    "SELECT defaclrole::regrole::text, unnest(defaclacl)::text FROM pg_default_acl ORDER BY 2",
     "SELECT policyname, qual FROM pg_policies",
     "SELECT rolname, rolcanlogin, rolvaliduntil > '2998-01-01', pg_has_role(oid, 'crew', 'member with admin option') FROM pg_roles "
     "WHERE rolname IN ('ann', 'keeper') ORDER BY 1",

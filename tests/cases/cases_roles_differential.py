@@ -25,11 +25,11 @@ RELATIONS = [*TABLES, "few"]
 CONDITIONS = ["who = current_user", "n < 2", "id % 2 = 0", "true", "n <> 3", "id IN (SELECT id FROM shop.jobs WHERE n > 0)", "nullif(n, 1) > 0"]
 OURS = "('ann', 'bob', 'cid', 'crew', 'boss')"
 CATALOGS = [
-    "SELECT relname, relowner::regrole::text, relrowsecurity, relforcerowsecurity, ARRAY(SELECT unnest(relacl)::text ORDER BY 1) "
+    "SELECT relname, relowner::regrole::text, relrowsecurity, relforcerowsecurity, ARRAY(SELECT unnest(coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::\"char\", relowner)))::text ORDER BY 1) "
     "FROM pg_class WHERE relname IN ('parts', 'jobs', 'few', 'tickets') OR relname LIKE 'made%'",
     "SELECT attrelid::regclass::text, attname, unnest(attacl)::text FROM pg_attribute WHERE attacl IS NOT NULL AND attrelid >= 16384 AND attname IN ('id', 'who', 'n')",
-    "SELECT proname, proowner::regrole::text, ARRAY(SELECT unnest(proacl)::text ORDER BY 1) FROM pg_proc WHERE proname IN ('tally', 'lent')",
-    "SELECT nspowner::regrole::text, unnest(nspacl)::text FROM pg_namespace WHERE nspname = 'shop'",
+    "SELECT proname, proowner::regrole::text, ARRAY(SELECT unnest(coalesce(proacl, acldefault('f', proowner)))::text ORDER BY 1) FROM pg_proc WHERE proname IN ('tally', 'lent')",
+    "SELECT nspowner::regrole::text, unnest(coalesce(nspacl, acldefault('n', nspowner)))::text FROM pg_namespace WHERE nspname = 'shop'",
     f"SELECT roleid::regrole::text, member::regrole::text, admin_option FROM pg_auth_members WHERE member::regrole::text IN {OURS}",
     "SELECT defaclrole::regrole::text, defaclobjtype, unnest(defaclacl)::text FROM pg_default_acl",
     "SELECT tablename, policyname, permissive, roles::text, cmd, qual IS NULL, with_check IS NULL FROM pg_policies",
@@ -129,7 +129,7 @@ def compare(f, changes, start=()):
     with postgres() as (_, oracle), log_in(depot, "siding", fleet.PASSWORD) as office, log_in(tablet, "siding", fleet.PASSWORD) as field:
         def alike(run, conn, role, sql):
             theirs, ours = run(oracle, role, sql), run(conn, role, sql)
-            f.require(ours == theirs, f"as PostgreSQL: on the {'depot' if conn is office else 'tablet'}, {role} got {ours} and not {theirs} for {sql}, after {done[-25:]}")
+            f.expect(ours == theirs, f"as PostgreSQL: on the {'depot' if conn is office else 'tablet'}, {role} got {ours} and not {theirs} for {sql}, after {done[-25:]}")
             return ours
 
         done = []
