@@ -246,11 +246,10 @@ def rules_that_cannot_be_kept_are_refused(f):
     office.run([*SCHEMA, "CREATE TABLE notes (at timestamptz)"])
     for call, state in [("'notes', '1 day', 'at'", "55000"), ("'visits', '1 day', 'note'", "42804"), ("'visits', '1 day', 'no'", "42703"),
                         ("'visits', '-1 day', 'at'", "22023"), ("'visits', '6 years', 'at'", "22023"), ("'visits', NULL, 'at'", "22004"),
-                        ("'visits', '1 day', 'at', unless => 'true'", "0A000")]:
+                        ("'visits', '1 day', 'at', unless => 'at > now()'", "22023")]:
         f.expect((got := office.state(f"SELECT siding.set_retention({call})")) == state, f"refused: {call} gives {got}")
     office.run(RULES)
-    for sql in "CREATE TABLE defects (visit int REFERENCES visits)", "CREATE TABLE remarks (reading int REFERENCES readings)":
-        f.expect(office.state(sql) == "0A000", f"refused: {sql}")
+    f.expect(office.state("ALTER TABLE visits DROP at") == "2BP01", "refused: the time column was dropped")
     tablet = f.add("tablet", [office], (3,))
     f.expect(tablet.state("SELECT siding.unset_retention('visits')") == "42501", "refused: on a tablet")
 

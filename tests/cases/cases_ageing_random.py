@@ -1,6 +1,6 @@
 """Weeks of work and faults on a fleet whose rows age, drawn from --seed. Every cell on every node is compared with a model.
 
-Each node writes a column of its own, only a row's author changes its time or deletes it, and only the head office changes a region.
+Each node writes a column of its own, only a row's author changes its time or deletes it, and only the head office changes a region, which no defect's visit does.
 So the model knows every value. AGEING_WEEKS in the environment makes the run longer.
 """
 import datetime
@@ -21,21 +21,24 @@ SCHEMA = [f"CREATE TABLE assets (id int PRIMARY KEY, region int NOT NULL, {OWN})
           f"CREATE TABLE visits (id int PRIMARY KEY, region int NOT NULL, at timestamptz, total int NOT NULL, photo bytea, {OWN})",
           f"CREATE TABLE readings (id int PRIMARY KEY, visit int NOT NULL REFERENCES visits, {OWN})",
           f"CREATE TABLE exams (id int PRIMARY KEY, asset int NOT NULL REFERENCES assets, at timestamptz, {OWN})",
+          f"CREATE TABLE samples (id int PRIMARY KEY, visit int NOT NULL REFERENCES visits, at timestamptz, {OWN})",
+          f"CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, visit int NOT NULL REFERENCES visits, at timestamptz, is_open bool, {OWN})",
           "CREATE TABLE pings (id int PRIMARY KEY, region int NOT NULL, at timestamptz)",
           "CREATE TABLE pongs (id int PRIMARY KEY, region int NOT NULL, at timestamptz)",
-          *(f"SELECT siding.set_scope_column('{table}', 'region')" for table in ("assets", "visits", "pings", "pongs")),
+          *(f"SELECT siding.set_scope_column('{table}', 'region')" for table in ("assets", "visits", "defects", "pings", "pongs")),
           "SELECT siding.set_scope_parent('readings', 'visit')", "SELECT siding.set_scope_parent('exams', 'asset')",
+          "SELECT siding.set_scope_parent('samples', 'visit')", f"SELECT siding.set_retention('defects', '{KEEP.days} days', 'at', 'is_open')",
           "SELECT siding.set_merge('visits', 'total', 'sum')", "SELECT siding.set_attachment('visits', 'photo')",
-          *(f"SELECT siding.set_retention('{table}', '{KEEP.days} days', 'at')" for table in ("visits", "exams", "pings"))]
-PARENTS = {"readings": ("visits", "visit"), "exams": ("assets", "asset")}
+          *(f"SELECT siding.set_retention('{table}', '{KEEP.days} days', 'at')" for table in ("visits", "exams", "samples", "pings"))]
+PARENTS = {"readings": ("visits", "visit"), "exams": ("assets", "asset"), "samples": ("visits", "visit")}
 # Each transaction writes a ping in a period, and a pong in its region.
 TORN = f"SELECT id FROM pings FULL JOIN pongs USING (id) WHERE pongs.at IS NULL OR (pings.at IS NULL AND pongs.at > now() - interval '{KEEP.days} days')"
 
 
 class Model:
     def __init__(self):
-        self.tables = {"assets": {}, "visits": {}, "readings": {}, "exams": {}}
-        self.authors, self.settled = {}, {}
+        self.tables = {"assets": {}, "visits": {}, "readings": {}, "exams": {}, "samples": {}, "defects": {}}
+        self.authors = {}
 
     def parent(self, table, row):
         parent, column = PARENTS[table]
@@ -47,8 +50,13 @@ class Model:
     def time(self, table, row):
         return (self.parent(table, row) if table == "readings" else row).get("at")
 
-    def is_young(self, table, row, now):
-        return self.time(table, row) is None or self.time(table, row) > now - KEEP
+    def staying(self, now):
+        """The keys of the rows that must be on their tablets."""
+        def stays(table, row):
+            return row.get("is_open") or self.time(table, row) is None or self.time(table, row) > now - KEEP
+        keys = {key for table, rows in self.tables.items() for key, row in rows.items() if stays(table, row)}
+        keys |= {row["visit"] for table in ("samples", "defects") for key, row in self.tables[table].items() if key in keys}
+        return keys | {key for key, row in self.tables["readings"].items() if row["visit"] in keys}
 
 
 class Run:
@@ -56,6 +64,8 @@ class Run:
         self.f, self.random, self.model, self.clock = f, random.Random(f.opts.seed), Model(), Calendar(f)
         self.keys, self.torn, self.is_over = iter(range(100, 10**9)), [], False
         self.office = office = self.clock.office(*SCHEMA)
+        self.depots_drop = f.opts.seed % 2 == 1
+        self.depots_drop and office.rows("SELECT siding.set_depot_retention('1 week')")
         self.east = east = self.clock.add("east", [office], (3, 4), is_depot=True)
         near = self.clock.add("near", [east], (3,), listens=True)
         self.tablets = [near, self.clock.add("mate", [east, near], (3,)), self.clock.add("wide", [office], (3, 4)), self.clock.add("other", [east], (4,))]
@@ -87,11 +97,17 @@ class Run:
                 if draw < 0.3 or not row:
                     photo = self.random.randbytes(40_000) if draw < 0.05 else None
                     self.insert(conn, node, "visits", id=key, region=region, at=now, total=0, photo=photo)
-                    self.insert(conn, node, "readings", id=next(self.keys), visit=key)
+                    self.insert(conn, node, "readings", id=key + 10**6, visit=key)
                 elif draw < 0.55 and table == "assets":
                     self.insert(conn, node, "exams", id=key, asset=row["id"], at=now)
-                elif draw < 0.45 and table == "visits":
+                elif draw < 0.4 and table == "visits":
                     self.insert(conn, node, "readings", id=key, visit=row["id"])
+                elif draw < 0.5 and table == "visits":
+                    self.insert(conn, node, "samples", id=key, visit=row["id"], at=now)
+                elif draw < 0.7 and table == "readings" and row["visit"] % 2:
+                    self.insert(conn, node, "defects", id=key, region=self.model.region(table, row), visit=row["visit"], at=now, is_open=draw < 0.55)
+                elif draw < 0.7 and table == "defects" and self.model.authors[row["id"]] == node.name:
+                    self.update(conn, table, row, is_open=not row["is_open"])
                 elif draw < 0.6 and table == "visits":
                     row["total"] += conn.execute(f"UPDATE visits SET total = total + 1 WHERE id = {row['id']}").rowcount
                 elif draw < 0.7 and is_own:
@@ -99,7 +115,7 @@ class Run:
                 elif draw < 0.75 and is_own and table == "exams":
                     if conn.execute(f"DELETE FROM exams WHERE id = {row['id']}").rowcount:
                         del self.model.tables[table][row["id"]]
-                elif draw > 0.85 and node is self.office and table in ("assets", "visits"):
+                elif draw > 0.85 and node is self.office and (table == "assets" or (table == "visits" and row["id"] % 2 == 0)):
                     self.update(conn, table, row, region=7 - row["region"])
                 else:
                     self.update(conn, table, row, **{f"by_{node.name}": key})
@@ -119,8 +135,9 @@ class Run:
                 until(lambda: self.is_over, 0.2)
 
     def faults_in(self, node, is_aged):
-        """Rows that it shows wrongly, lacks though they are young, or has though `is_aged` says that they must have left."""
-        now, faults = self.clock.now(), []
+        """Rows that it shows wrongly, lacks though they are young, or has though all that need not stay `is_aged`."""
+        staying, faults = self.model.staying(self.clock.now()), []
+        holds_all = node is self.office or (node is self.east and not self.depots_drop)
         with connect(node.port) as conn, conn.transaction():
             conn.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
             for table, rows in self.model.tables.items():
@@ -130,13 +147,13 @@ class Run:
                 faults += [("wrong", table, row) for key, row in shown.items() if key not in rows or any(rows[key].get(c) != v for c, v in row.items())]
                 for key, row in rows.items():
                     is_held = self.model.region(table, row) in (node.scopes or (3, 4))
-                    if key not in shown and is_held and (node not in self.tablets or self.model.is_young(table, row, now)):
+                    if key not in shown and is_held and (holds_all or key in staying):
                         faults.append(("missing", table, key))
-                    elif key in shown and (not is_held or (node in self.tablets and is_aged(self.model.time(table, row)))):
+                    elif key in shown and (not is_held or (is_aged and not holds_all and key not in staying)):
                         faults.append(("left over", table, key))
         return faults
 
-    def check(self, nodes, is_aged=lambda _: False):
+    def check(self, nodes, is_aged=False):
         for node in nodes:
             def faults(node=node):
                 try:
@@ -154,7 +171,7 @@ class Run:
                 tablet.cut()
         for node in [office, *self.tablets]:
             with connect(node.port) as conn:
-                for _ in range(12):
+                for _ in range(20):
                     self.act(conn, node, self.clock.now())
         self.clock.pass_days(self.random.choice([7, 7, 7, 3, 16]))
         f.sync(self.east)
@@ -170,7 +187,8 @@ class Run:
         if fault == "kill":
             self.random.choice([office, self.east, *present]).kill()
         elif fault == "restore":
-            # The regional depot has every client's write, but may lack the step that was just taken.
+            # The regional depot has every client's write, but may lack the step that was just taken. What it has dropped needs a backup.
+            self.depots_drop and back_up(f, office)
             restore(f, office)
         for node in f.nodes:
             node.proc.poll() is None or node.start()
@@ -183,7 +201,7 @@ class Run:
         for tablet in self.tablets:
             tablet.heal()
             tablet.rows("SELECT siding.sync_now()")
-        self.clock.age(self.office, self.east, *self.tablets, backs_up=False)
+        self.clock.age(self.office, self.east, *self.tablets, backs_up=self.depots_drop)
         self.check(self.f.nodes)
 
 
@@ -201,9 +219,10 @@ def ageing_loses_and_tears_nothing_among_faults(f):
             if week % 10 == 0:
                 run.reunite()
         run.reunite()
-        run.clock.pass_days(KEEP.days + 14)
-        run.reunite()
-        run.check(run.tablets, lambda time: time is not None)
+        for days in 16 * 7, 14:
+            run.clock.pass_days(days)
+            run.reunite()
+        run.check(f.nodes, is_aged=True)
     finally:
         run.is_over = True
     f.expect(not run.torn, f"whole: {sorted(set(run.torn))[:5]}")

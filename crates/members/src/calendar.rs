@@ -1,20 +1,22 @@
 //! The fleet's *calendar*: which [periods](siding_crdt::Week) there are, and how far each region's have come.
 //!
 //! Invites and changes of scopes name only regions. Whoever holds a region also holds its periods, but a tablet only those that
-//! are not cut off. The head office takes each period through these steps:
+//! are not cut off, and a regional depot those that are not dropped. The head office takes each period through these steps:
 //!
 //! 1. It is *opened* for all regions, half a year before any row is due in it, so tablets hold it before it is written.
 //! 2. It is *closed* a week before it leaves. Tablets then write there no more, and each *answers* that it has heard.
 //! 3. It is *cut off* once they all have, or after two weeks. Those that have not are *overdue*.
+//! 4. Regional depots *drop* it, if the fleet limits what they hold, once every tablet of its region has said that it has.
 //!
 //! No row depends on the answers: a tablet hands a period over as it does any scope. They only spare it waits.
 //!
 //! ```text
 //! table      row             column             value
 //! CALENDAR   FLEET_ROW       PROGRESS           that of the regions that no member has held
+//!                            DEPOT_WEEKS        how much longer regional depots hold periods, if not for ever
 //!                            FIRST_OPENING + n  the first week of an opening whose last is n. None is ever taken back.
 //!            region          PROGRESS           Progress
-//! ANSWERS    node, region    ANSWER             the week up to which the node has heard that periods are closed
+//! ANSWERS    node, region    ANSWER             the weeks up to which the node has heard that periods are closed, and has dropped them
 //! ```
 //!
 //! An answer is in its region, so that it costs the other crews nothing. It is not signed.
@@ -35,6 +37,7 @@ pub(crate) const FLEET_ROW: RowKey = RowKey {
     row: RowId(2),
 };
 pub(crate) const PROGRESS: ColumnId = ColumnId(16);
+pub(crate) const DEPOT_WEEKS: ColumnId = ColumnId(17);
 const FIRST_OPENING: u32 = 1 << 16;
 /// No honest opening has more weeks.
 pub(crate) const LONGEST_OPENING: u16 = 400;
@@ -51,6 +54,8 @@ pub struct Calendar {
     /// In order, and apart. There are gaps only where the head office has been down for long.
     opened: Vec<RangeInclusive<Week>>,
     pub usual: Progress,
+    /// See `siding.set_depot_retention`.
+    pub depot_weeks: Option<u16>,
     /// Where the first opening was written.
     pub beginning: Dependency,
 }
@@ -64,6 +69,8 @@ pub struct Progress {
     pub closed: Week,
     /// Likewise.
     pub cut_off: Week,
+    /// Likewise, for the regional depots.
+    pub dropped: Week,
     /// Each `closed` beyond `cut_off`, with when it was reached, in seconds since 1970.
     closings: Vec<(Week, i64)>,
     /// The tablets that had not answered for `cut_off`. They are sent nothing more of the periods up to there.
@@ -74,6 +81,8 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Answer {
     pub closed: Week,
+    /// It has none of them up to this one. It says so only if regional depots drop periods.
+    pub dropped: Week,
     /// In microseconds since 1970.
     pub given_at: u64,
 }
@@ -83,6 +92,20 @@ impl Calendar {
     pub fn weeks_from(&self, first: Week) -> impl Iterator<Item = Week> {
         let openings = self.opened.iter();
         openings.flat_map(move |it| (first.max(*it.start()).0..=it.end().0).map(Week))
+    }
+
+    /// The last period that regional depots are to drop by `now`, in seconds since 1970.
+    pub fn due_on_depots(&self, now: i64) -> Week {
+        (self.depot_weeks).map_or(Week(0), |weeks| Week(Week::of(now).0.saturating_sub(weeks)))
+    }
+
+    /// How far the regions that no member holds are to have come by then.
+    pub fn usual_at(&self, now: i64) -> Progress {
+        let cut_off = Week::of(now).max(self.usual.cut_off);
+        Progress {
+            dropped: self.due_on_depots(now).max(self.usual.dropped),
+            ..Progress::as_of(cut_off.start())
+        }
     }
 
     pub fn last_opened(&self) -> Week {
@@ -199,6 +222,7 @@ impl Roster {
         Ok(beginning.map(|beginning| Calendar {
             opened,
             usual,
+            depot_weeks: row.value(DEPOT_WEEKS).and_then(decode).flatten(),
             beginning,
         }))
     }
@@ -215,12 +239,13 @@ impl Roster {
     /// Only a node that holds `region` can tell.
     pub fn answer(&self, node: NodeId, region: ScopeId) -> Result<Answer> {
         let row = self.document(answer_row(node, region))?;
-        Ok(row
-            .cell(ANSWER)
-            .map_or_else(Answer::default, |cell| Answer {
-                closed: decode(&cell.value).unwrap_or_default(),
-                given_at: cell.version.time.micros,
-            }))
+        let (closed, dropped) = row.value(ANSWER).and_then(decode).unwrap_or_default();
+        let given_at = row.cell(ANSWER).map_or(0, |cell| cell.version.time.micros);
+        Ok(Answer {
+            closed,
+            dropped,
+            given_at,
+        })
     }
 
     /// `regions` with the periods that a tablet of theirs is to hold.
@@ -240,10 +265,16 @@ impl Roster {
         regions: &ScopeSet,
         tablet: Option<NodeId>,
     ) -> Result<Holdings> {
-        let (Some(calendar), Some(tablet)) = (calendar, tablet) else {
-            let due = with_all_periods(calendar, regions.clone())?;
-            let readable = due.clone();
+        let Some(calendar) = calendar else {
+            let (due, readable) = (regions.clone(), regions.clone());
             return Ok(Holdings { due, readable });
+        };
+        let Some(tablet) = tablet else {
+            let first = |region| Ok(self.progress(calendar, region)?.dropped.plus(1));
+            return Ok(Holdings {
+                due: calendar.expand(regions, first)?,
+                readable: with_all_periods(Some(calendar), regions.clone())?,
+            });
         };
         let first_readable = |region| {
             let progress = self.progress(calendar, region)?;

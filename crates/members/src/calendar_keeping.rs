@@ -3,7 +3,8 @@
 use siding_store::{Location, ScopeId, Week};
 
 use crate::calendar::{
-    ANSWER, FLEET_ROW, LONGEST_OPENING, PROGRESS, answer_row, opening_column, region_row,
+    ANSWER, DEPOT_WEEKS, FLEET_ROW, LONGEST_OPENING, PROGRESS, answer_row, opening_column,
+    region_row,
 };
 use crate::certificate::encode;
 use crate::membership::Change;
@@ -35,27 +36,38 @@ impl Membership {
         self.commit(change)
     }
 
-    /// States how far these regions have come. With `now`, the regions that no member has held are also brought up to then.
-    pub fn state_progress(&self, regions: &[Progress], now: Option<i64>) -> Result<()> {
+    /// States how far these regions have come. `usual` is for those that no member has held.
+    pub fn state_progress(&self, regions: &[Progress], usual: Option<&Progress>) -> Result<()> {
         let mut change = Change::default();
         for progress in regions {
             let region = progress.region.expect("it is of a region");
             change.restate(region_row(region), PROGRESS, progress);
         }
-        if let Some(now) = now {
-            change.restate(FLEET_ROW, PROGRESS, &Progress::as_of(now));
+        if let Some(usual) = usual {
+            change.restate(FLEET_ROW, PROGRESS, usual);
         }
         self.commit(change)
     }
 
-    /// Says that this node has heard that the periods of `region` are `closed`.
-    pub fn answer_roll_call(&self, region: ScopeId, closed: Week) -> Result<()> {
+    /// Says for how many `weeks` longer than the tablets regional depots hold a period. With none, they do for ever.
+    pub fn set_depot_retention(&self, weeks: Option<u16>) -> Result<()> {
+        self.administrator()?;
+        let mut change = Change::default();
+        change.restate(FLEET_ROW, DEPOT_WEEKS, &weeks);
+        self.commit(change)
+    }
+
+    /// Says how far this node has heard that the periods of `region` are `closed`, and how far it has `dropped` them.
+    pub fn answer_roll_call(&self, region: ScopeId, closed: Week, dropped: Week) -> Result<()> {
         let (snapshot, key) = (self.store.snapshot(), answer_row(self.store.node(), region));
         let mut draft = self.store.draft(&snapshot);
         draft.skip_gate();
         // Or it could overtake a held batch with the very writes that it stands for.
         draft.depend_on_everything();
-        let (seen, answer) = (snapshot.document(key)?, [(ANSWER, encode(&closed))]);
+        let (seen, answer) = (
+            snapshot.document(key)?,
+            [(ANSWER, encode(&(closed, dropped)))],
+        );
         draft.update(key, &seen, Location::of(region), answer)?;
         self.store.commit(draft)?;
         Ok(())

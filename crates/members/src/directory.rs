@@ -174,6 +174,19 @@ impl Directory {
         Vec::from_iter(depots.chain(tablets.iter().map(|(node, it)| (*node, it.holdings()))))
     }
 
+    /// The tablets that have yet to hand over scopes that they have lost, each with all that it has held and with its regions now.
+    pub fn reassigned_tablets(&self) -> Vec<(NodeId, ScopeSet, ScopeSet)> {
+        let Listing {
+            handing_over,
+            tablets,
+            ..
+        } = &self.listing;
+        let describe = |(node, ever_held): (&NodeId, &ScopeSet)| {
+            Some((*node, ever_held.clone(), tablets.get(node)?.holdings()))
+        };
+        handing_over.iter().filter_map(describe).collect()
+    }
+
     /// The tablets among them, by each of their regions.
     pub fn tablets_by_region(&self) -> BTreeMap<ScopeId, Vec<NodeId>> {
         let mut tablets = BTreeMap::<_, Vec<_>>::new();

@@ -491,7 +491,7 @@ impl Network {
     /// scopes holds them until it has handed them over, but is their depot no more.
     fn is_own_depot(&self) -> bool {
         let snapshot = self.node.store.snapshot();
-        let holds_no_more = |own: Arc<Member>| own.holdings.includes(snapshot.holdings());
+        let holds_no_more = |own: Arc<Member>| own.readable.includes(snapshot.holdings());
         self.node.is_depot(self.node.id)
             && self
                 .node

@@ -180,7 +180,7 @@ fn administrator<'a>(call: &Call<'a>) -> Result<&'a Runner> {
     })?;
     runner.check_may_write(&name)?;
     for (argument, value) in call.function.argument_names.iter().zip(call.values) {
-        if value.is_null() {
+        if value.is_null() && argument != retention::MAY_BE_NULL {
             let error = error!(
                 NULL_VALUE_NOT_ALLOWED,
                 "argument \"{argument}\" of {name} cannot be null"

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use siding_members::{Calendar, Level, Progress, Roster, listed};
 use siding_net::{Effort, heads_in};
-use siding_store::{NodeId, ScopeId, ScopeSet, Snapshot, Week};
+use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Snapshot, Week};
 use siding_tables::{Catalog, Database, from_members, from_store};
 use siding_values::{Error, Result};
 
@@ -18,13 +18,20 @@ use crate::engine::Engine;
 const PATIENCE: Duration = Duration::from_millis(500);
 
 const UNSAFE: &str = "a second depot or a backup";
+const UNSAFE_ON_DEPOTS: &str = "a second full depot or a backup";
 
 #[derive(Default)]
 pub(crate) struct Ageing {
     /// Held throughout a pass.
     turn: Mutex<()>,
-    /// The regions whose next step was not safe at the last pass.
-    unsafe_regions: Mutex<BTreeSet<ScopeId>>,
+    waits: Mutex<Waits>,
+}
+
+/// The regions whose next step was not safe at the last pass.
+#[derive(Default)]
+struct Waits {
+    on_tablets: BTreeSet<ScopeId>,
+    on_depots: BTreeSet<ScopeId>,
 }
 
 /// The calendar and the members as one snapshot has them.
@@ -38,6 +45,10 @@ pub(crate) struct Outlook<'a> {
     /// The regions that members hold, with their names.
     pub regions: BTreeMap<ScopeId, String>,
     tablets: BTreeMap<ScopeId, Vec<NodeId>>,
+    /// The tablets that have yet to hand some region over, each with all that it has held and with its regions now.
+    reassigned: Vec<(NodeId, ScopeSet, ScopeSet)>,
+    /// The regions that regional depots hold.
+    depots: BTreeSet<ScopeId>,
 }
 
 impl Engine {
@@ -68,6 +79,7 @@ impl Engine {
             return Ok(());
         }
         self.open_periods(Database::catalog_of(&stored))?;
+        self.database.carry_by_new_rules()?;
         if let Some(outlook) = Outlook::of(self)? {
             outlook.take_steps(is_cancelled)?;
         }
@@ -111,12 +123,13 @@ impl Engine {
                     waits.extend(outlook.wait_of(&progress, week)?);
                 }
             }
+            waits.extend(outlook.wait_of_depots(&progress, progress.dropped.plus(1))?);
             for wait in waits {
                 regions.entry(wait).or_default().push(name);
             }
         }
         let warning = |(wait, regions): (String, Vec<&String>)| {
-            let remedy = if wait == UNSAFE {
+            let remedy = if [UNSAFE, UNSAFE_ON_DEPOTS].contains(&&*wait) {
                 " Run `siding backup` on this depot."
             } else {
                 ""
@@ -149,6 +162,10 @@ impl<'a> Outlook<'a> {
             directory.census().names.clone(),
             directory.tablets_by_region(),
         );
+        let mut depots = BTreeSet::new();
+        for depot in directory.census().regional_depots() {
+            depots.extend(depot.scopes().names().map(|it| ScopeId::named(it)));
+        }
         Ok(Some(Self {
             engine,
             stored,
@@ -157,6 +174,8 @@ impl<'a> Outlook<'a> {
             now: engine.seconds_now(),
             regions,
             tablets,
+            reassigned: directory.reassigned_tablets(),
+            depots,
         }))
     }
 
@@ -167,61 +186,90 @@ impl<'a> Outlook<'a> {
     }
 
     fn take_steps(&self, is_cancelled: &dyn Fn() -> bool) -> Result<()> {
-        let (mut news, mut unsafe_regions) = (Vec::new(), BTreeSet::new());
-        // Even periods that are empty here wait until there is a second depot or a backup. A tablet may have rows in them.
-        let mut has_second_copy = None;
-        let mut is_safe = |periods: &[ScopeId]| -> Result<bool> {
-            let effort = Effort {
+        let mut pass = Pass {
+            outlook: self,
+            effort: Effort {
                 is_cancelled,
                 ..Effort::of(PATIENCE)
-            };
-            let safety = self.engine.network.safety(effort);
-            let are_safe = |heads: &[_]| {
-                let risk = safety.risk_to_heads(heads).map_err(Error::internal)?;
-                Result::<bool>::Ok(risk.is_none())
-            };
-            if has_second_copy.is_none() {
-                has_second_copy = Some(are_safe(&[self.calendar.beginning])?);
-            }
-            let heads = heads_in(&self.stored, periods).map_err(from_store)?;
-            Ok(has_second_copy == Some(true) && are_safe(&heads)?)
+            },
+            has_second_copy: None,
+            waits: Waits::default(),
         };
+        let mut news = Vec::new();
         for &region in self.regions.keys() {
             let stated = self.progress(region)?;
-            let mut progress = stated.clone();
-            progress.region = Some(region);
-            let periods = |after: Week, last: Week| {
-                let weeks = self.calendar.weeks_from(after.plus(1));
-                Vec::from_iter(
-                    weeks
-                        .take_while(|it| *it <= last)
-                        .map(|it| region.period(it)),
-                )
-            };
-            if let Some(next) = progress.closing(self.now) {
-                if is_safe(&periods(progress.closed, next.closed))? {
-                    progress = next;
-                } else {
-                    unsafe_regions.insert(region);
-                }
-            }
-            if let Some(next) = self.cutting_off(&progress)? {
-                if is_safe(&periods(progress.cut_off, next.cut_off))? {
-                    progress = next;
-                } else {
-                    unsafe_regions.insert(region);
-                }
-            }
+            let progress = pass.advance(region, stated.clone())?;
             news.extend((progress != stated).then_some(progress));
         }
-        let is_usual_due = self.calendar.usual.cut_off < Week::of(self.now) && is_safe(&[])?;
-        if is_usual_due || !news.is_empty() {
+        let usual = self.calendar.usual_at(self.now);
+        let usual = if usual != self.calendar.usual && pass.advance_the_rest(&usual)? {
+            Some(&usual)
+        } else {
+            None
+        };
+        if usual.is_some() || !news.is_empty() {
             let membership = self.engine.network.membership();
-            (membership.state_progress(&news, is_usual_due.then_some(self.now)))
+            membership
+                .state_progress(&news, usual)
                 .map_err(from_members)?;
         }
-        *self.engine.ageing.unsafe_regions.lock() = unsafe_regions;
+        *self.engine.ageing.waits.lock() = pass.waits;
         Ok(())
+    }
+
+    /// Those of `region` after one week, up to another.
+    fn periods(&self, region: ScopeId, after: Week, last: Week) -> Vec<ScopeId> {
+        let weeks = self.calendar.weeks_from(after.plus(1));
+        Vec::from_iter(
+            weeks
+                .take_while(|it| *it <= last)
+                .map(|it| region.period(it)),
+        )
+    }
+
+    /// The tablets that may still have periods of a region up to `week`, each with the last that it is known to have dropped.
+    fn holders(&self, progress: &Progress, week: Week) -> Result<Vec<(NodeId, Week)>> {
+        let Some(region) = progress.region else {
+            return Ok(Vec::new());
+        };
+        let mut holders = Vec::new();
+        for &node in self.tablets.get(&region).into_iter().flatten() {
+            let dropped = self
+                .roster
+                .answer(node, region)
+                .map_err(from_members)?
+                .dropped;
+            holders.extend((dropped < week && self.can_answer(node)).then_some((node, dropped)));
+        }
+        for (node, ever_held, regions) in &self.reassigned {
+            if ever_held.contains(region) && !regions.contains(region) && self.can_answer(*node) {
+                holders.push((*node, progress.dropped));
+            }
+        }
+        Ok(holders)
+    }
+
+    /// What regional depots wait for before they drop a period that has left the tablets, other than its time.
+    pub fn wait_of_depots(&self, progress: &Progress, week: Week) -> Result<Option<String>> {
+        if week <= progress.dropped || week > self.due_on_depots(progress) {
+            return Ok(None);
+        }
+        let holders = self.holders(progress, week)?;
+        let names = holders
+            .iter()
+            .map(|it| self.roster.name(it.0).map_err(from_members));
+        let is_unsafe = progress
+            .region
+            .is_some_and(|it| self.engine.ageing.waits.lock().on_depots.contains(&it));
+        let names = listed(names.collect::<Result<BTreeSet<_>>>()?);
+        Ok(names.or(is_unsafe.then(|| UNSAFE_ON_DEPOTS.to_owned())))
+    }
+
+    /// The last period that regional depots have held for long enough.
+    fn due_on_depots(&self, progress: &Progress) -> Week {
+        let is_held = progress.region.is_some_and(|it| self.depots.contains(&it));
+        let due = self.calendar.due_on_depots(self.now).min(progress.cut_off);
+        if is_held { due } else { Week(0) }
     }
 
     fn cutting_off(&self, progress: &Progress) -> Result<Option<Progress>> {
@@ -273,16 +321,111 @@ impl<'a> Outlook<'a> {
         if week > Week::of(self.now).plus(u16::from(!is_closed)) {
             return Ok(None);
         }
-        let unsafe_regions = self.engine.ageing.unsafe_regions.lock();
         if progress
             .region
-            .is_some_and(|it| unsafe_regions.contains(&it))
+            .is_some_and(|it| self.engine.ageing.waits.lock().on_tablets.contains(&it))
         {
             return Ok(Some(UNSAFE.to_owned()));
         }
-        drop(unsafe_regions);
+
         let is_head_office =
             self.engine.database.schema_owner()? == Some(self.engine.database.store().node());
         Ok((!is_head_office).then(|| "the head office".to_owned()))
+    }
+}
+
+/// One look at all regions.
+struct Pass<'a> {
+    outlook: &'a Outlook<'a>,
+    effort: Effort<'a>,
+    /// Whether the fleet has a second depot or a backup at all, once that has been asked.
+    has_second_copy: Option<bool>,
+    waits: Waits,
+}
+
+impl Pass<'_> {
+    /// Takes one region through the steps that are due.
+    fn advance(&mut self, region: ScopeId, mut progress: Progress) -> Result<Progress> {
+        let (outlook, database) = (self.outlook, &self.outlook.engine.database);
+        progress.region = Some(region);
+        if let Some(next) = progress.closing(outlook.now) {
+            let periods = outlook.periods(region, progress.closed, next.closed);
+            if self.is_safe(&periods)? {
+                database.carry_from(&periods, None)?;
+                progress = next;
+            } else {
+                self.waits.on_tablets.insert(region);
+            }
+        }
+        if let Some(next) = outlook.cutting_off(&progress)? {
+            let periods = outlook.periods(region, progress.cut_off, next.cut_off);
+            // The answers have come with late work, which may need more rows. To carry those is a write in these periods too.
+            if self.is_safe(&periods)?
+                && (!database.carry_from(&periods, Some(next.cut_off))?
+                    || self.is_safe(&periods)?)
+            {
+                progress = next;
+            } else {
+                self.waits.on_tablets.insert(region);
+            }
+        }
+        let due = outlook.due_on_depots(&progress);
+        if due > progress.dropped {
+            let holders = outlook.holders(&progress, due)?;
+            let dropped = holders.iter().map(|it| it.1).fold(due, Week::min);
+            let periods = outlook.periods(region, progress.dropped, dropped);
+            // A copy that this step destroys cannot count.
+            if self.are_safe(&self.heads_in(&periods)?, true)? {
+                progress.dropped = progress.dropped.max(dropped);
+            } else {
+                self.waits.on_depots.insert(region);
+            }
+        }
+        Ok(progress)
+    }
+
+    /// Tells whether the regions that no member holds may come as far as `next`. Their open work must be there for their first tablet.
+    fn advance_the_rest(&mut self, next: &Progress) -> Result<bool> {
+        let outlook = self.outlook;
+        if !self.is_safe(&[])? {
+            return Ok(false);
+        }
+        let mut periods = Vec::new();
+        for scope in outlook.stored.scopes().map_err(from_store)? {
+            let is_due =
+                (outlook.calendar.usual.cut_off.plus(1)..=next.cut_off).contains(&scope.week());
+            if is_due && outlook.progress(scope)?.region.is_none() {
+                periods.push(scope);
+            }
+        }
+        outlook
+            .engine
+            .database
+            .carry_from(&periods, Some(next.cut_off))?;
+        Ok(true)
+    }
+
+    /// Even periods that are empty here wait until there is a second depot or a backup, since a tablet may have rows in them.
+    fn is_safe(&mut self, periods: &[ScopeId]) -> Result<bool> {
+        if self.has_second_copy.is_none() {
+            self.has_second_copy = Some(self.are_safe(&[self.outlook.calendar.beginning], false)?);
+        }
+        Ok(self.has_second_copy == Some(true) && self.are_safe(&self.heads_in(periods)?, false)?)
+    }
+
+    fn heads_in(&self, periods: &[ScopeId]) -> Result<Vec<Dependency>> {
+        let newest = self.outlook.engine.database.store().snapshot();
+        heads_in(&newest, periods).map_err(from_store)
+    }
+
+    fn are_safe(&self, heads: &[Dependency], on_full_depots: bool) -> Result<bool> {
+        let mut safety = self.outlook.engine.network.safety(self.effort);
+        if on_full_depots {
+            safety = safety.on_full_depots();
+        }
+        Ok(safety
+            .risk_to_heads(heads)
+            .map_err(Error::internal)?
+            .is_none())
     }
 }

@@ -165,6 +165,11 @@ impl Interpreter for Unattended {
         runner.commit().map(|()| value)
     }
 
+    fn bind_condition(&self, table: &siding_tables::Table, sql: &str) -> Result<Expr> {
+        let runner = Runner::begin(&self.session(false, Settings::default())?, timestamp_now());
+        Ok(runner.retention_condition(table, sql)?.1)
+    }
+
     fn check_schema(&self) -> Result<()> {
         let runner = Runner::begin(&self.session(false, Settings::default())?, timestamp_now());
         runner.recheck_schema()?;

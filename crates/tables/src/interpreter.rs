@@ -8,6 +8,7 @@ use siding_store::{Dependency, NodeId};
 use siding_values::{Expr, Result, Settings, Value};
 
 use crate::interrupt::Interrupt;
+use crate::schema::catalog::Table;
 
 /// See [`Database::start_upkeep`](crate::Database::start_upkeep).
 pub trait Interpreter: Send + Sync {
@@ -29,6 +30,9 @@ pub trait Interpreter: Send + Sync {
         settings: &Settings,
         interrupt: &Arc<Interrupt>,
     ) -> Result<Value>;
+
+    /// Binds the condition of a rule of `table`.
+    fn bind_condition(&self, table: &Table, sql: &str) -> Result<Expr>;
 
     /// Checks the schema after a fork, in a transaction that [holds it for that](crate::Transaction::hold_schema_to_check).
     fn check_schema(&self) -> Result<()>;

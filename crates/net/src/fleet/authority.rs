@@ -419,6 +419,11 @@ impl siding_sync::Authority for Authority {
         if self.role(&self.store.node()) != NodeRole::RegionalDepot {
             return !takers.is_empty();
         }
+        // The other regional depots are dropping such a period too.
+        let own = self.member(self.store.node());
+        if own.is_some_and(|it| !it.holdings.contains(scope) && it.holdings.has_region_of(scope)) {
+            return takers.iter().any(|it| self.role(it) == NodeRole::FullDepot);
+        }
         self.census()
             .is_ok_and(|census| census.has_enough_copies(scope, takers))
     }

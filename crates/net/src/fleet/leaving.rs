@@ -4,6 +4,8 @@
 //! the tablet goes on reading it until it is idle. It then has the same heads as its depot, and nothing to upload. It hands the
 //! period over as it does any scope, but only once all that it has there is [safe](super::safety).
 //!
+//! A regional depot drops a period in the same way, but counts only on full depots.
+//!
 //! Nothing lingers while a batch is held back, since no peer may have the period any more. Nor does it on a tablet that is overdue.
 
 use std::collections::BTreeSet;
@@ -13,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_members::{Calendar, Member, Roster};
-use siding_store::{Dependency, NodeRole, ScopeId, ScopeSet, Snapshot, WriterId};
+use siding_store::{Dependency, NodeId, NodeRole, ScopeId, ScopeSet, Snapshot, Week, WriterId};
 use tokio::time::timeout;
 
 use super::safety::{Effort, POLL_INTERVAL, Safety};
@@ -89,7 +91,8 @@ pub(crate) async fn keep_ageing(node: Arc<Node>) {
     let mut reviews = node.wakers.reviewed.subscribe();
     loop {
         let mut may_retry = false;
-        if node.store.snapshot().row_count(siding_members::CALENDAR) > 0 && !node.is_depot(node.id)
+        if node.store.snapshot().row_count(siding_members::CALENDAR) > 0
+            && !node.holds_everything(node.id)
         {
             let reviewed = node.blocking(|node| review(node, Effort::of(PATIENCE), false));
             may_retry = reviewed.await.unwrap_or_else(|error| {
@@ -126,7 +129,8 @@ pub(crate) fn age_now(node: &Arc<Node>, is_cancelled: &dyn Fn() -> bool) -> Resu
     {
         std::thread::sleep(POLL_INTERVAL);
     }
-    Ok(())
+    // Its answer says what it has dropped.
+    review(node, effort, false).map(drop)
 }
 
 /// Answers the roll calls, and lets go of what it can. Tells whether any period is left that is not known to be safe.
@@ -136,13 +140,14 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
     let snapshot = node.store.snapshot();
     let roster = Roster::new(&snapshot);
     let own = node.authority.member(node.id);
-    let own = own.filter(|it| it.role() == NodeRole::Tablet && !node.store.needs_salvage());
+    let own = own.filter(|it| it.role() != NodeRole::FullDepot && !node.store.needs_salvage());
     let (Some(own), Some(calendar)) = (own, roster.calendar()?) else {
         return Ok(false);
     };
     // A node that is catching up does not yet know all that it has written.
     let is_catching_up = node.catch_up.waiting().is_some();
-    if !is_catching_up {
+    let is_depot = own.role().is_depot();
+    if !is_catching_up && !is_depot {
         answer(node, &own, &snapshot, &calendar)?;
     }
 
@@ -160,7 +165,7 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
         .borders()
         .set_settled(settled(node, &snapshot, &calendar, &past)?);
     // Its mates have hidden or dropped them, and are to give the same results. After a salvage, logins wait for this.
-    if !hears_depot(node) || is_catching_up {
+    if (!hears_depot(node) && !is_depot) || is_catching_up {
         leaving.periods.lock().let_go.extend(&past);
         node.replica.hide_scopes(past);
     }
@@ -168,7 +173,13 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
         return Ok(true);
     }
     let heads = heads_in(&snapshot, &doubtful)?;
-    if Safety::new(node, effort).risk_to_heads(&heads)?.is_some() {
+    let safety = Safety::new(node, effort);
+    let safety = if is_depot {
+        safety.on_full_depots()
+    } else {
+        safety
+    };
+    if safety.risk_to_heads(&heads)?.is_some() {
         let length = rest.map_or(FIRST_REST, |it| LONGEST_REST.min(2 * it.length));
         let until = Instant::now() + length;
         *rest = Some(Rest { until, length });
@@ -189,14 +200,19 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
 
 fn answer(node: &Node, own: &Member, snapshot: &Snapshot, calendar: &Calendar) -> Result<()> {
     let (roster, shown) = (Roster::new(snapshot), snapshot.shown_scopes());
+    let past = past_periods(own, snapshot);
     for region in own.scopes.names().map(|name| ScopeId::named(name)) {
         let progress = roster.progress(calendar, region)?;
-        let answered = roster.answer(node.id, region)?.closed;
-        if progress.closed > progress.cut_off.max(answered)
-            && shown.contains(region)
-            && own.holdings.contains(region)
-        {
-            node.membership.answer_roll_call(region, progress.closed)?;
+        let given = roster.answer(node.id, region)?;
+        let stored = past.iter().filter(|it| it.shares_region_with(region));
+        let dropped = stored
+            .map(|it| Week(it.week().0.saturating_sub(1)))
+            .fold(progress.cut_off, Week::min);
+        let is_news = progress.closed > progress.cut_off.max(given.closed)
+            || (calendar.depot_weeks.is_some() && dropped > given.dropped);
+        if is_news && shown.contains(region) && own.holdings.contains(region) {
+            node.membership
+                .answer_roll_call(region, progress.closed, dropped)?;
         }
     }
     Ok(())
@@ -248,22 +264,34 @@ pub fn heads_in<'a>(
     Ok(heads)
 }
 
+/// Whether this node can hand its periods over to `peer`.
+fn can_take_over(node: &Node, peer: NodeId) -> bool {
+    if node.is_depot(node.id) {
+        node.holds_everything(peer)
+    } else {
+        node.is_depot(peer)
+    }
+}
+
 fn hears_depot(node: &Node) -> bool {
     let connections = node.connections();
     connections
         .iter()
-        .any(|it| node.is_depot(it.peer) && !it.line.is_silent())
+        .any(|it| can_take_over(node, it.peer) && !it.line.is_silent())
 }
 
-/// Whether it is in sync with a peer, which is a depot if it hears any, and no backlog is on its way.
+/// Whether it is in sync with a peer, which is a depot if it hears any. A tablet must also have no backlog on its way.
 fn is_idle(node: &Node) -> bool {
     let (needs_depot, mut is_in_sync) = (hears_depot(node), false);
+    let is_tablet = !node.is_depot(node.id);
     for connection in node.connections().iter().filter(|it| !it.line.is_silent()) {
         let status = connection.status();
-        if status.sending.is_some() || (status.receiving.is_some() && !status.holding_back) {
+        let is_busy =
+            status.sending.is_some() || (status.receiving.is_some() && !status.holding_back);
+        if is_busy && is_tablet {
             return false;
         }
-        is_in_sync |= status.in_sync && (!needs_depot || node.is_depot(connection.peer));
+        is_in_sync |= status.in_sync && (!needs_depot || can_take_over(node, connection.peer));
     }
     is_in_sync
 }

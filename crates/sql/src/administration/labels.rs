@@ -162,6 +162,16 @@ impl Runner {
                 ["retention", keep, "time_column", column] => {
                     self.call_rule(oid, "retention", &[keep, column])?;
                 }
+                [
+                    "retention",
+                    keep,
+                    "time_column",
+                    column,
+                    "unless",
+                    condition,
+                ] => {
+                    self.call_rule(oid, "retention", &[keep, column, condition])?;
+                }
                 ["duplicates", key, SET_ASIDE] => {
                     let (table, key) = (self.table(oid)?, (*key).to_owned());
                     self.transaction.name_key_to_set_aside(&table, Some(key))?;

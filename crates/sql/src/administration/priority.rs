@@ -60,12 +60,25 @@ fn set_priority(call: &Call) -> Result<Value> {
 impl Runner {
     /// The condition of a table's rule, as it is to be kept and bound.
     pub(crate) fn priority_condition(&self, table: &Table, sql: &str) -> Result<(String, Expr)> {
+        self.rule_condition(table, sql, ("priority", "priority conditions"))
+    }
+
+    pub(crate) fn retention_condition(&self, table: &Table, sql: &str) -> Result<(String, Expr)> {
+        self.rule_condition(table, sql, ("retention rule", "retention conditions"))
+    }
+
+    fn rule_condition(
+        &self,
+        table: &Table,
+        sql: &str,
+        (rule, place): (&str, &'static str),
+    ) -> Result<(String, Expr)> {
         let condition = siding_syntax::parse_expression(sql)
-            .and_then(|written| self.condition(&written, table, "priority conditions"));
+            .and_then(|written| self.condition(&written, table, place));
         let unsuitable = |why: &str| {
             error!(
                 INVALID_PARAMETER_VALUE,
-                "{sql:?} cannot be the condition of a priority of table \"{}\": {why}", table.name
+                "{sql:?} cannot be the condition of a {rule} of table \"{}\": {why}", table.name
             )
         };
         let condition = condition.map_err(|error| match error.state {

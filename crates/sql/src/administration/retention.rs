@@ -23,6 +23,9 @@ pub const COLUMNS: &str =
 /// The positions of `rows` and `carried`, which take a scan.
 const COUNTS: [usize; 2] = [3, 4];
 
+/// The one argument for which NULL has a meaning.
+pub(super) const MAY_BE_NULL: &str = "longer_by";
+
 const DAY: i64 = 86_400;
 /// Every node has a scope for each week of it.
 const LONGEST_KEEP: i64 = 5 * 366 * DAY;
@@ -47,12 +50,10 @@ pub(super) fn declare(library: &mut Library) {
         |call| changing_schema(call, unset_retention),
     );
     command("siding.age_now() -> void", age_now);
-    command("siding.set_depot_retention(keep interval) -> void", |_| {
-        bail!(
-            FEATURE_NOT_SUPPORTED,
-            "regional depots cannot give up old rows yet"
-        )
-    });
+    command(
+        "siding.set_depot_retention(longer_by interval) -> void",
+        set_depot_retention,
+    );
     command("siding.retire(before date, archive text) -> void", |_| {
         bail!(
             FEATURE_NOT_SUPPORTED,
@@ -108,16 +109,15 @@ fn set_retention(call: &Call) -> Result<Value> {
             "the time column \"{}\" cannot be a generated column",
             column.name
         );
-    } else if call.has(3) {
-        bail!(
-            FEATURE_NOT_SUPPORTED,
-            "a retention rule cannot have exceptions yet"
-        );
     }
+    let unless = call
+        .has(3)
+        .then(|| runner.retention_condition(&table, call.text(3)));
+    let unless = unless.transpose()?.map(|(text, _)| text);
     let &Value::Interval(keep) = call.value(1) else {
         bail!(NULL_VALUE_NOT_ALLOWED, "the interval cannot be null");
     };
-    let rule = Retention::new(column.oid, keep, None);
+    let rule = Retention::new(column.oid, keep, unless);
     if !(0..=LONGEST_KEEP).contains(&rule.seconds()) {
         bail!(INVALID_PARAMETER_VALUE, "keep must be from 0 to 5 years");
     }
@@ -137,9 +137,37 @@ fn unset_retention(call: &Call) -> Result<Value> {
     void(runner.transaction.unset_retention(&table))
 }
 
+/// NULL stands for ever.
+fn set_depot_retention(call: &Call) -> Result<Value> {
+    let runner = lasting_administrator(call)?;
+    let seconds = match call.value(0) {
+        Value::Interval(keep) => Some(Retention::longest_seconds(*keep)),
+        _ => None,
+    };
+    if seconds.is_some_and(|it| !(0..=100 * 366 * DAY).contains(&it)) {
+        bail!(
+            INVALID_PARAMETER_VALUE,
+            "the interval must be from 0 to 100 years, or NULL for ever"
+        );
+    }
+    let weeks = seconds.map(|it| (it as u64).div_ceil(7 * DAY as u64) as u16);
+    let (engine, membership) = (runner.engine(), runner.engine().network.membership());
+    if !runner.transaction.holds_everything() {
+        bail!(
+            INSUFFICIENT_PRIVILEGE,
+            "only a full depot may say how long regional depots hold rows"
+        );
+    }
+    membership.use_feature(AGEING).map_err(from_members)?;
+    engine.open_periods(&runner.catalog())?;
+    void(membership.set_depot_retention(weeks).map_err(from_members))
+}
+
 fn age_now(call: &Call) -> Result<Value> {
     let (engine, runner) = (lasting_administrator(call)?.engine(), runner(call)?);
     let is_cancelled = || runner.check_interrupt().is_err();
+    // What late work calls for is otherwise seen to within seconds.
+    engine.database.settle()?;
     engine.age(&is_cancelled)?;
     engine
         .network
@@ -168,7 +196,7 @@ pub(super) fn open(
             continue;
         };
         let (state, mut waiting_for) = match week {
-            _ if week <= progress.cut_off => ("aged", None),
+            _ if week <= progress.cut_off => ("aged", outlook.wait_of_depots(&progress, week)?),
             _ if week <= progress.closed => ("closed", outlook.wait_of(&progress, week)?),
             _ => ("open", outlook.wait_of(&progress, week)?),
         };

@@ -98,13 +98,14 @@ pub(super) fn of_table<'a>(catalog: &Catalog, table: &'a Table) -> Vec<Rule<'a>>
             "time_column".to_owned(),
             table.columns[position].name.clone(),
         );
+        let unless = rule.unless.clone().map(|sql| ("unless".to_owned(), sql));
         rules.push(Rule {
             name: "retention",
             table,
             column: None,
             value: Some(keep.into()),
             condition: None,
-            named: Named(vec![time_column]),
+            named: Named(Vec::from_iter([time_column].into_iter().chain(unless))),
         });
     }
     let mut add = |name, column, value: Option<&'a str>| {

@@ -109,6 +109,7 @@ impl<'a> Doubter<'a> {
                 doubt.arrival.is_none()
                     || doubt.is_handed_over
                     || is_of_a_stray_part(doubt, transfers)
+                    || is_from_a_dropped_period(doubt, transfers, scopes)
             });
         }
         // A depot that has released a position clears it if some head depends on it. None does on what this node has handed over.
@@ -131,6 +132,19 @@ fn is_of_a_stray_part(doubt: &Doubt, transfers: &[&Transfer]) -> bool {
         && !doubt.has_new_arrival()
         && parts.peek().is_some()
         && parts.all(|it| it.manifest.is_passed_on() && !it.is_from_depot)
+}
+
+/// Whether tablets alone bring `doubt`, about a period that this depot has dropped. Only one that was revoked or restored can have
+/// written there, and it must not stop the queries of every region while the head office is down.
+fn is_from_a_dropped_period(doubt: &Doubt, transfers: &[&Transfer], scopes: &ScopeSet) -> bool {
+    let mut bringers = transfers
+        .iter()
+        .filter(|it| brings(it, doubt).is_some())
+        .peekable();
+    !scopes.contains(doubt.from)
+        && scopes.has_region_of(doubt.from)
+        && bringers.peek().is_some()
+        && bringers.all(|it| !it.is_from_depot)
 }
 
 /// The scope of a head of `transfer` that brings one side of `doubt`.

@@ -149,7 +149,7 @@ pub(crate) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
                     row: key.row,
                 });
             }
-            Note::Unique { .. } | Note::Unsettled(_) | Note::Unjudged(_) => {}
+            Note::Unique { .. } | Note::Unsettled(_) | Note::Unjudged(_) | Note::Ageing(_) => {}
         }
     }
     for (constraint, mut lost) in lost_parents {
@@ -167,7 +167,11 @@ pub(crate) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
 }
 
 /// With no index on the child's columns, one scan serves all the parents.
-fn children_of(snapshot: &Snapshot, link: Link, parents: &[Vec<Value>]) -> Result<Vec<RowId>> {
+pub(crate) fn children_of(
+    snapshot: &Snapshot,
+    link: Link,
+    parents: &[Vec<Value>],
+) -> Result<Vec<RowId>> {
     if parents
         .first()
         .is_none_or(|referenced| link.child_range(referenced).is_some())

@@ -482,6 +482,7 @@ impl Work {
         {
             self.claim_own_writes(&pages)?;
             self.settle_rows(&pages)?;
+            super::carrying::carry_noted(&self.store, &self.snapshot(), &pages)?;
             tidying::archive_noted(&self.store, &pages)?;
             self.check(&snapshot, &pages)?;
         }

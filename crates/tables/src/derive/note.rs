@@ -6,7 +6,7 @@
 //! | 'f' | the same, for a child that takes its scope from the parent | digest of the row that it follows: 4 |
 //! | 'p' | foreign key's OID: 4 | the referenced values, as a row |
 //! | 'r' | table: 4 | row id: 16 |
-//! | 'j' | the same |
+//! | 'j' or 'k' | the same |
 //! | 'a' | see `lost_updates/tidying.rs` |
 //! | 's' or 'g' | see `database/moving/rescue.rs` |
 //! ```
@@ -45,6 +45,8 @@ pub(crate) enum Note<'a> {
     Unsettled(RowKey),
     /// A row may break a check that calls a user's function.
     Unjudged(RowKey),
+    /// A row may have to be carried, or may need others to be.
+    Ageing(RowKey),
 }
 
 impl<'a> Note<'a> {
@@ -75,11 +77,11 @@ impl<'a> Note<'a> {
                 out.extend_from_slice(&constraint.to_be_bytes());
                 row::encode(referenced, out);
             }
-            Self::Unsettled(key) | Self::Unjudged(key) => {
-                out.push(if matches!(self, Self::Unsettled(_)) {
-                    b'r'
-                } else {
-                    b'j'
+            Self::Unsettled(key) | Self::Unjudged(key) | Self::Ageing(key) => {
+                out.push(match self {
+                    Self::Unsettled(_) => b'r',
+                    Self::Unjudged(_) => b'j',
+                    _ => b'k',
                 });
                 out.extend_from_slice(&key.to_bytes());
             }
@@ -124,6 +126,7 @@ impl<'a> Note<'a> {
             }),
             b'r' => RowKey::from_bytes(body).map(Self::Unsettled),
             b'j' => RowKey::from_bytes(body).map(Self::Unjudged),
+            b'k' => RowKey::from_bytes(body).map(Self::Ageing),
             _ => None,
         }
     }

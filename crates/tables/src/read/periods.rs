@@ -46,6 +46,10 @@ impl Periods {
         self.calendar.week_of(scope, &self.progress)
     }
 
+    pub fn cut_off(&self) -> Week {
+        self.progress.cut_off
+    }
+
     pub fn is_closed(&self, scope: ScopeId) -> bool {
         self.week_of(scope)
             .is_some_and(|it| it <= self.progress.closed)

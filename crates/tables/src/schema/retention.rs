@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use siding_store::Week;
-use siding_values::{Error, Interval, Result, Value, error, timestamp_from_unix_micros};
+use siding_values::{Interval, Value, timestamp_from_unix_micros};
 
 use super::catalog::{Catalog, Oid, ScopeRule, Table};
+use super::keys::Link;
 use super::layout::LazyRow;
 use super::scopes;
 
@@ -39,6 +40,11 @@ impl Retention {
         }
     }
 
+    /// Whether the two give every row the same period.
+    pub(crate) fn has_same_weeks(&self, other: &Self) -> bool {
+        (self.is_set, self.time_column, self.keep) == (other.is_set, other.time_column, other.keep)
+    }
+
     pub fn keep(&self) -> Interval {
         let (months, days, micros) = self.keep;
         Interval {
@@ -50,7 +56,17 @@ impl Retention {
 
     /// The longest that [`Self::keep`] can be, since months differ.
     pub fn seconds(&self) -> i64 {
-        let (months, days, micros) = self.keep;
+        Self::longest_seconds(self.keep())
+    }
+
+    /// The same for any interval.
+    pub fn longest_seconds(
+        Interval {
+            months,
+            days,
+            micros,
+        }: Interval,
+    ) -> i64 {
         let of_months = i64::from(months) * 3044 / 100 + if months == 0 { 0 } else { 3 };
         (of_months + i64::from(days)) * DAY + micros / 1_000_000 + i64::from(micros % 1_000_000 > 0)
     }
@@ -91,52 +107,26 @@ pub(crate) fn may_be_in_wrong_period(row: &mut LazyRow) -> bool {
     scope.region_key().is_some() && rule.due(&row.with(&[position])[position]) != Some(scope.week())
 }
 
-/// The table whose rule decides when the rows of `table` leave: itself, or its nearest scope ancestor that has one.
-pub(crate) fn ruling_table<'a>(catalog: &'a Catalog, table: &'a Table) -> Option<&'a Table> {
-    scopes::lineage(catalog, table).find(|it| it.retention_rule().is_some())
+/// Whether rows of `table` may be in periods, by its own rule or an ancestor's.
+fn ages(catalog: &Catalog, table: &Table) -> bool {
+    scopes::lineage(catalog, table).any(|it| it.retention.is_some())
 }
 
-/// Fails if a row could leave the tablets before one that refers to it.
-pub(crate) fn require_no_referrers(catalog: &Catalog) -> Result<()> {
-    if catalog.tables().all(|it| it.retention.is_none()) {
-        return Ok(());
-    }
-    for child in catalog.tables().filter(|it| it.scope != ScopeRule::Depots) {
-        for (_, key) in child.foreign_keys() {
-            let is_scope_key = scopes::keys(child)
-                .filter_map(|it| it.foreign_key())
-                .any(|it| (it.parent, &it.columns) == (key.parent, &key.columns));
-            if !is_scope_key {
-                require_unruled(catalog, child, key.parent)?;
-            }
-        }
-        if child.retention_rule().is_some() {
-            for parent in scopes::parent_tables(child) {
-                require_unruled(catalog, child, parent)?;
-            }
-        }
-    }
-    Ok(())
+/// Whether tablets may have a child of `link` for longer than its parent, unless that is carried.
+pub(crate) fn may_outlast_parent(catalog: &Catalog, link: &Link) -> bool {
+    let follows = link.decides_scope() && link.child.retention.is_none();
+    let is_on_tablets = !matches!(link.child.scope, ScopeRule::Depots | ScopeRule::Local);
+    !follows && is_on_tablets && !link.child.is_temporary() && ages(catalog, link.parent)
 }
 
-fn require_unruled(catalog: &Catalog, child: &Table, parent: Oid) -> Result<()> {
-    match catalog
-        .table(parent)
-        .filter(|it| ruling_table(catalog, it).is_some())
-    {
-        Some(parent) => Err(referred_to(parent, child)),
-        None => Ok(()),
-    }
+/// Whether that goes for any key of `table`.
+pub(crate) fn refers_to_aged(catalog: &Catalog, table: &Table) -> bool {
+    let keys = table.constraints.iter().chain(scopes::keys(table));
+    keys.filter_map(|it| catalog.link(it))
+        .any(|it| may_outlast_parent(catalog, &it))
 }
 
-fn referred_to(parent: &Table, child: &Table) -> Error {
-    let error = error!(
-        FEATURE_NOT_SUPPORTED,
-        "the rows of table \"{}\" cannot age while table \"{}\" refers to them",
-        parent.name,
-        child.name
-    );
-    error.with_hint(
-        "Only tables that take their scope from those rows, and have no retention rule of their own, may refer to them.",
-    )
+/// Whether a write to `table` can call for a row to be carried.
+pub(crate) fn bears_on_carrying(catalog: &Catalog, table: &Table) -> bool {
+    table.retention.is_some() || refers_to_aged(catalog, table)
 }

@@ -11,8 +11,8 @@ use super::rows::Change;
 use crate::database::locks::{TableLock, Wait};
 use crate::errors::from_members;
 use crate::read::periods::Placing;
-use crate::schema::catalog::{Definition, Table, TableDefinition};
-use crate::schema::retention::{self, Retention};
+use crate::schema::catalog::{Column, Definition, Table, TableDefinition, mentions_column};
+use crate::schema::retention::Retention;
 use crate::schema::row_version::RowVersion;
 use crate::schema::scopes::{self, lineage};
 
@@ -23,8 +23,12 @@ const EARLIER_ROWS_MAX: u64 = 20_000;
 impl Transaction {
     /// Gives a table a rule. The commit takes the rows that it has to their periods.
     pub fn set_retention(&self, table: &Table, rule: Retention) -> Result<()> {
-        if table.retention.as_ref() == Some(&rule) {
-            return Ok(());
+        if table
+            .retention
+            .as_ref()
+            .is_some_and(|it| it.has_same_weeks(&rule))
+        {
+            return self.write_retention(table, rule);
         }
         let catalog = self.catalog();
         let follows = |it: &&Arc<Table>| lineage(&catalog, it).any(|it| it.oid == table.oid);
@@ -67,15 +71,25 @@ impl Transaction {
         }))
     }
 
-    /// Fails if the transaction's changes of the schema would have a row leave before one that refers to it.
-    pub(super) fn require_ageable_schema(&self) -> Result<()> {
-        // What a fork has broken must not stop all other changes.
-        if self.state.lock().definitions.is_empty()
-            || retention::require_no_referrers(&self.connection.0.catalog()).is_err()
-        {
+    /// Fails if the rule of `table` needs `column`.
+    pub(super) fn allow_drop_from_retention(table: &Table, column: &Column) -> Result<()> {
+        let Some((rule, _)) = table.retention_rule() else {
+            return Ok(());
+        };
+        let is_in_exception = rule
+            .unless
+            .as_ref()
+            .is_some_and(|sql| mentions_column(sql, &column.name));
+        if rule.time_column != column.oid && !is_in_exception {
             return Ok(());
         }
-        retention::require_no_referrers(&self.catalog())
+        let error = error!(
+            DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop column {} because the retention rule of table {} depends on it",
+            column.name,
+            table.name
+        );
+        Err(error.with_hint("Call siding.unset_retention first, or give the table another rule."))
     }
 
     /// Where a new row with these values is likely to end up, if its scope rule puts it in `scope`. Fails if that is closed.

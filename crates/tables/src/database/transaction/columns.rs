@@ -134,6 +134,7 @@ impl Transaction {
                 &format!("column {}", column.name),
             ));
         }
+        Self::allow_drop_from_retention(table, column)?;
         let condition = table.priority.as_ref().and_then(|it| it.condition.as_ref());
         if condition.is_some_and(|sql| crate::schema::catalog::mentions_column(sql, &column.name)) {
             self.set_priority(table, None)?;

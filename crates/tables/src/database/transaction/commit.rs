@@ -112,7 +112,6 @@ impl Transaction {
             .require_no_departed_rows()
             .and_then(|()| self.run_deferred_checks())
             .and_then(|()| self.require_unambiguous_rules())
-            .and_then(|()| self.require_ageable_schema())
             .and_then(|()| self.place_private_rows())
             .and_then(|()| self.restate_rules())
             .and_then(|()| self.replace_masked_values_of_rescoped_tables())
@@ -422,6 +421,12 @@ impl Transaction {
                 .unwrap_or_else(|| Arc::clone(&latest.writes[oid].lock().table));
             // Other nodes will judge these rows without this session's settings, so this one must too.
             if table.layout.calls_functions() {
+                writer.draft.keep_notes();
+            }
+            if latest.stored.row_count(siding_members::CALENDAR) > 0
+                && *latest.stored.holdings() == ScopeSet::Everything
+                && crate::schema::retention::bears_on_carrying(catalog, &table)
+            {
                 writer.draft.keep_notes();
             }
             writer.inputs = self.inputs_of_updates(&table, &writer.draft);

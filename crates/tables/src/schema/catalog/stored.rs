@@ -269,7 +269,7 @@ pub(super) enum Texts<'a> {
 }
 
 /// Every cell that [`texts`] can give.
-pub(super) const TEXT_CELLS: [ColumnId; 7] = [
+pub(super) const TEXT_CELLS: [ColumnId; 8] = [
     ColumnId(34),
     ColumnId(35),
     ColumnId(36),
@@ -277,6 +277,7 @@ pub(super) const TEXT_CELLS: [ColumnId; 7] = [
     ColumnId(38),
     ColumnId(40),
     PRIORITY,
+    RETENTION,
 ];
 
 pub(super) fn spelling_of(cell: ColumnId) -> ColumnId {
@@ -303,11 +304,19 @@ pub(super) fn texts(definition: &mut Definition) -> Vec<(ColumnId, Texts<'_>)> {
             ..
         }) => vec![(36, Texts::Query(&mut it.query))],
         Definition::Table(TableDefinition {
-            priority: Some(it), ..
-        }) => vec![(
-            PRIORITY.0,
-            Texts::Expressions(Vec::from_iter(&mut it.condition)),
-        )],
+            priority,
+            retention,
+            ..
+        }) => {
+            let urgent = priority
+                .iter_mut()
+                .map(|it| (PRIORITY.0, &mut it.condition));
+            let unless = retention.iter_mut().map(|it| (RETENTION.0, &mut it.unless));
+            let conditions = urgent.chain(unless);
+            Vec::from_iter(
+                conditions.map(|(cell, sql)| (cell, Texts::Expressions(Vec::from_iter(sql)))),
+            )
+        }
         Definition::Column(column) => {
             vec![
                 (38, Texts::Expressions(Vec::from_iter(&mut column.default))),
