@@ -55,6 +55,33 @@ tablet's late writes were in neither claim. Nothing is remembered between attemp
 **No record of a hand-over, if it can matter to nobody.** Each was 117 bytes in every later first copy, or 91 MB after five years of 3,000 tablets. It guards against a row
 that moves out of the scope without this node's write. It is left out if the cut-off had every tablet's answer, and this node wrote nothing there after its own.
 
+## Carrying
+
+**To a later period, and never to the region itself.** A moved row leaves its values in its old scope. In a period they leave with that. A quarter is the compromise between carrying
+open work every week and keeping closed work for long.
+
+**The move beats only the location that it replaces** (`correct_location`). An offline tablet's own move of the row therefore wins, and two depots that carry one row write the same cells.
+
+**No transaction with the closing.** The study did both at once. But the calendar is the membership's, and the carry is a table's. So the carry comes first, and what counts as leaving goes by
+the clock and not by the calendar. A write that is merged after the carry's snapshot is then found by its note, whether or not the closing has come.
+
+**A tablet may refer to a closed row.** The study refused that. But a reference writes nothing in the period, and the head office must bring back the parents of late references anyway.
+
+**Referrers are found from the rows that are leaving.** To go forward from all rows that stay would need no index, but would read a whole tablet's worth each week, and miss other regions' referrers.
+Only a change of the rules or the keys reads whole tables. A dump needs that, since it adds its foreign keys after its rows, and so leaves no notes.
+
+**Not done.** A carried row still has a signature of its own, which was most of the study's 144 bytes.
+
+## Regional depots
+
+They wait for every unrevoked tablet. In the study, one late tablet made a table fail with `55P03` on a depot that had dropped its period, for every region, while the head office was down.
+A revoked tablet can still do that when it joins again, so such a depot holds its batch back instead.
+
+## Rows from before the rule
+
+In the study, ageing 86,000 such rows by moves sent a tablet 5.9 MB, and its first copy grew from 0.5 to 6.4 MB for good. Deleting and inserting them again left 0.1 MB. But that needs
+a roll call, a rescue after restores and the forwarding of late writes, which `derive/closing.rs` has only for the global scope. Until it has them for a region, a fleet moves up to 20,000 rows and refuses more.
+
 ## The stalls that cross scopes
 
 Ordinary transactions now cross scopes, so four open stalls were looked at. None was changed.
@@ -63,7 +90,8 @@ Ordinary transactions now cross scopes, so four open stalls were looked at. None
   A mate that has dropped a period can carry half of an overdue tablet's transaction. The depot holds that back, and spreads nothing. The study's case for it still
   fails, and the manual has it as a limit.
 - **SYNC-902** needs regional depots that overlap in part. Periods add no overlap that their regions lack.
-- **SYNC-18**'s rest needs a move. Ageing makes none of its own, but a change of a row's time is one, and so is taking over 64 periods' children to another region in one transaction.
+- **SYNC-18**'s rest needs a move. Carrying is one, and so is a change of a row's time. Their old half is in a period, which no tablet drops before it is safe there. But a row that
+  comes back has its old half only on depots, so a restore just then can still need a release if that move had more than 128 scopes, or named 64 writers.
 - **OPS-4** is about the record of an undo in the depots' scope, whatever scopes the rows are in.
 
 ## Tests

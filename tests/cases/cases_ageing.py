@@ -3,7 +3,7 @@ import os
 import subprocess
 
 import fleet
-from rig import Skip, answer, case, errors, until
+from rig import  answer, case, errors, until
 from steps_ageing import ROWS, RULES, SCHEMA, Calendar, having, states, work
 from steps_sync import back_up, comes_to, leave, restore, siding
 
@@ -250,21 +250,66 @@ def rules_that_cannot_be_kept_are_refused(f):
         f.expect((got := office.state(f"SELECT siding.set_retention({call})")) == state, f"refused: {call} gives {got}")
     office.run(RULES)
     f.expect(office.state("ALTER TABLE visits DROP at") == "2BP01", "refused: the time column was dropped")
+    office.run(["CREATE TABLE tags (region int, name text, at date, UNIQUE (region, name))", "SELECT siding.set_scope_column('tags', 'region')",
+                "CREATE TABLE many (region int, at date)", "SELECT siding.set_scope_column('many', 'region')", "INSERT INTO many SELECT 4 FROM generate_series(0, 20000)"])
+    both = ["SELECT siding.set_retention('tags', '1 day', 'at')", "SELECT siding.set_duplicates('tags_region_name_key', 'set_aside')"]
+    f.expect(office.state("; ".join(both)) and office.state("; ".join(reversed(both))) == "0A000", "refused: duplicates that age are set aside")
     tablet = f.add("tablet", [office], (3,))
+    f.expect(office.state("SELECT siding.set_retention('many', '1 day', 'at')") == "0A000", "refused: many earlier rows")
     f.expect(tablet.state("SELECT siding.unset_retention('visits')") == "42501", "refused: on a tablet")
 
 
 @case("held")
-def a_tablet_of_the_previous_release_delivers_and_holds_nothing_up(f):
-    if not (previous := os.environ.get("SIDING_PREVIOUS")):
-        raise Skip("SIDING_PREVIOUS does not name the previous release's program")
+def rows_that_get_their_first_scopes_with_the_rule_age(f):
     clock = Calendar(f)
-    office = clock.add("office", binary=previous)
+    office = clock.office(*(sql for sql in SCHEMA if "set_scope" not in sql), work(1))
+    tablet, second = clock.add("tablet", [office], (3,)), clock.add("second", [office])
+    f.settle()
+    office.rows("; ".join([*(sql for sql in SCHEMA if "set_scope" in sql), *RULES]))
+    comes_to(f, "moved", tablet, "SELECT rows FROM siding.periods", [("3",)])
+    clock.pass_days(35)
+    clock.age(office, second, tablet)
+    f.expect(answer(tablet, ROWS) == having(), f"left: {answer(tablet, ROWS)}")
+
+
+@case("held")
+def periods_follow_their_region_to_another_tablet_and_another_depot(f):
+    clock = Calendar(f)
+    office = clock.office(*SCHEMA, *RULES, work(1), work(2, 4))
+    east, west = (clock.add(name, [office], (region,), is_depot=True) for name, region in [("east", 3), ("west", 4)])
+    tablet = clock.add("tablet", [office, east, west], (3,))
+    clock.pass_days(35)
+    clock.age(office, east, west, tablet)
+    office.rows(work(3, 4))
+    tablet.rows(work(4))
+    office.rows("SELECT siding.set_copies(2), siding.set_scopes('tablet', ARRAY['4'])")
+    comes_to(f, "reassigned", tablet, ROWS, having(3))
+    for depot in east, west:
+        comes_to(f, "placed", depot, ROWS, having(1, 2, 3, 4))
+    comes_to(f, "complete", office, "SELECT DISTINCT state FROM siding.placement", [("complete",)])
+    clock.pass_days(35)
+    clock.age(office, east, west, tablet, backs_up=False)
+    f.expect(answer(tablet, ROWS) == having(), f"left: {answer(tablet, ROWS)}, {states(office, 4)}")
+
+
+@case("held")
+def advice_suggests_a_rule_for_a_large_table_of_events(f):
+    office = f.add("office")
+    office.run(["CREATE TABLE faults (region int NOT NULL, found_at timestamptz NOT NULL, closed_at date)", "SELECT siding.set_scope_column('faults', 'region')",
+                "INSERT INTO faults SELECT 3, now() FROM generate_series(1, 30000)"])
+    office.rows(office.one("SELECT suggestion FROM siding.advice"))
+    rule = answer(office, "SELECT value FROM siding.rules WHERE rule = 'retention'")
+    f.expect("found_at" in str(rule) and "closed_at IS NULL" in str(rule) and not office.rows("TABLE siding.advice"), f"advised: {rule}")
+
+
+@case("held")
+def a_tablet_of_the_previous_release_delivers_and_holds_nothing_up(f):
+    clock = Calendar(f)
+    office = clock.add("office", previous=True)
     office.run(SCHEMA)
-    old, new = (clock.add(name, [office], (3,), binary=previous) for name in ("old", "new"))
+    old, new = (clock.add(name, [office], (3,), previous=True) for name in ("old", "new"))
     for node in office, new:
-        node.stop()
-        f.runs(node, f.opts.bin).start()
+        node.upgrade()
     f.settle()
     f.expect(office.state(RULES[0]) == "55000", "waits: the rule was set")
     office.run(["SELECT siding.enable_feature('ageing')", *RULES])
@@ -275,7 +320,6 @@ def a_tablet_of_the_previous_release_delivers_and_holds_nothing_up(f):
     f.expect(answer(new, ROWS) == having(), f"left: {answer(new, ROWS)}, {states(office)}")
     old.rows("UPDATE visits SET note = 'late'")
     comes_to(f, "delivered", office, "SELECT note FROM visits", [("late",)])
-    old.stop()
-    f.runs(old, f.opts.bin).start()
+    old.upgrade()
     clock.age(office, new, old)
     comes_to(f, "upgraded", old, ROWS, having())

@@ -5,6 +5,8 @@ import subprocess
 import fleet
 from rig import answer, case, until
 from steps_ageing import Calendar
+from steps_client import run_import
+from steps_photos import postgres
 from steps_sync import comes_to, leave
 
 SCHEMA = ["CREATE TABLE inspections (id int PRIMARY KEY, region int NOT NULL, at timestamptz DEFAULT now(), note text)",
@@ -128,3 +130,15 @@ def old_open_work_is_on_the_tablets_after_a_sort_a_dump_and_a_new_exception(f):
 
     office.rows("SELECT siding.set_retention('defects', '21 days', 'at', 'done_on IS NULL OR note = ''watch''')")
     shows(f, "excepted", tablet, "123", "123", "3", "123", "123")
+
+
+@case("held")
+def an_import_sorts_its_rows_after_a_dry_run(f):
+    clock, old = Calendar(f), "now() - interval '2 years'"
+    office = clock.add("office")
+    (f.dir / "rules.sql").write_text(";\n".join([*(sql for sql in SCHEMA if "set_scope" in sql), *RULES]))
+    with postgres() as (url, source):
+        source.execute("; ".join([*(sql for sql in SCHEMA if "set_scope" not in sql), work(1, True, old), work(2, False, old), work(3)]))
+        for flags in ["--dry-run"], []:
+            f.require((done := run_import(f, url, office, *flags, "--rules", f.dir / "rules.sql")).returncode == 0, f"imports: {done.stderr}")
+    shows(f, "sorted", clock.add("tablet", [office], (3,)), "13", "13", "3", "13", "13")

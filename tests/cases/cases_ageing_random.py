@@ -28,7 +28,7 @@ SCHEMA = [f"CREATE TABLE assets (id int PRIMARY KEY, region int NOT NULL, {OWN})
           *(f"SELECT siding.set_scope_column('{table}', 'region')" for table in ("assets", "visits", "defects", "pings", "pongs")),
           "SELECT siding.set_scope_parent('readings', 'visit')", "SELECT siding.set_scope_parent('exams', 'asset')",
           "SELECT siding.set_scope_parent('samples', 'visit')", f"SELECT siding.set_retention('defects', '{KEEP.days} days', 'at', 'is_open')",
-          "SELECT siding.set_merge('visits', 'total', 'sum')", "SELECT siding.set_attachment('visits', 'photo')",
+          "SELECT siding.set_priority('defects', 'urgent')", "SELECT siding.set_merge('visits', 'total', 'sum')", "SELECT siding.set_attachment('visits', 'photo')",
           *(f"SELECT siding.set_retention('{table}', '{KEEP.days} days', 'at')" for table in ("visits", "exams", "samples", "pings"))]
 PARENTS = {"readings": ("visits", "visit"), "exams": ("assets", "asset"), "samples": ("visits", "visit")}
 # Each transaction writes a ping in a period, and a pong in its region.
@@ -141,7 +141,8 @@ class Run:
         with connect(node.port) as conn, conn.transaction():
             conn.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
             for table, rows in self.model.tables.items():
-                columns = "*" if table != "visits" or node in (self.office, self.east) else f"id, region, at, total, {OWN.replace(' int', '')}"
+                is_keeper = node in (self.office, self.east)
+                columns = "*" if table != "visits" or is_keeper else f"id, region, at, total, {OWN.replace(' int', '')}"
                 cursor = conn.execute(f"SELECT {columns} FROM {table}")
                 shown = {values[0]: dict(zip((it.name for it in cursor.description), values)) for values in cursor}
                 faults += [("wrong", table, row) for key, row in shown.items() if key not in rows or any(rows[key].get(c) != v for c, v in row.items())]
@@ -163,6 +164,18 @@ class Run:
             until(lambda: not faults(), 60, 0.3)
             self.f.require(not (found := faults()), f"cells: {node.name} has {len(found)} faults, {str(found[:3])[:600]}; {states(node)}; {errors(node)}")
 
+    def meddle(self):
+        """The head office migrates a table, or makes a mistake in rows of any age and undoes it. Neither changes the model."""
+        office, key = self.office, next(self.keys)
+        self.f.sync(self.east)
+        draw, table = self.random.random(), self.random.choice(["visits", "samples", "defects"])
+        if draw < 0.2:
+            office.rows(f"ALTER TABLE {table} ADD added_{key} int")
+        elif draw < 0.3:
+            office.rows(f"ALTER TABLE {table} ALTER by_near TYPE bigint")
+        elif draw < 0.6 and office.rows(f"UPDATE {table} SET by_office = -{key} WHERE id % 3 = 0"):
+            office.rows(f"SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE history::text LIKE '%-{key}%'")
+
     def week(self, away):
         """`away` has the weeks for which each tablet has yet to stay offline."""
         f, office = self.f, self.office
@@ -173,6 +186,7 @@ class Run:
             with connect(node.port) as conn:
                 for _ in range(20):
                     self.act(conn, node, self.clock.now())
+        self.meddle()
         self.clock.pass_days(self.random.choice([7, 7, 7, 3, 16]))
         f.sync(self.east)
         fault = self.random.choice(["none", "none", "down", "kill", "restore"])

@@ -57,11 +57,9 @@ class Calendar:
         for node in self.running():
             self.f.require(until(lambda node=node: node.one("SELECT now()") > then, 30, 0.05), f"set-up: the clock of {node.name} stands")
 
-    def add(self, name, peers=(), scopes=None, inviter=None, is_depot=False, listens=False, binary=None):
-        node = self.f.add(name, peers, scopes, start=False)
+    def add(self, name, peers=(), scopes=None, inviter=None, is_depot=False, listens=False, previous=False):
+        node = self.f.add(name, peers, scopes, start=False, previous=previous)
         node.env = self.env
-        if binary:
-            self.f.runs(node, binary)
         if is_depot or listens:
             node.sync_port = fleet.free_port()
         if peers:

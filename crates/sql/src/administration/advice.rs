@@ -6,9 +6,10 @@ use std::collections::BTreeSet;
 
 use siding_tables::catalog::{Column, Index, MergePolicy, Mode, ScopeRule};
 use siding_tables::{Catalog, Snapshot, Table, deciding_columns};
-use siding_values::{Result, Type, Value, quote_literal};
+use siding_values::{Result, Type, Value, quote_identifier, quote_literal};
 
 use super::duplicates::SET_ASIDE;
+use super::retention::is_time;
 use super::rules::{name_in, qualified, qualified_name, table_name};
 use crate::runner::Runner;
 
@@ -32,6 +33,10 @@ const TREE_COLUMNS: [[&str; 2]; 4] = [
     ["_lft", "_rgt"],
     ["path", "numchild"],
 ];
+/// A time with one of these words says when something happened, and one with the next when it was dealt with.
+const EVENT_WORDS: &str =
+    "created found inserted logged made measured occurred raised recorded reported taken";
+const ENDING_WORDS: &str = "closed completed finished resolved";
 const POINT_COLUMNS: [[&str; 2]; 3] = [["latitude", "longitude"], ["lat", "lon"], ["lat", "lng"]];
 
 pub(super) fn rows(runner: &Runner, snapshot: &Snapshot) -> Result<Vec<Vec<Value>>> {
@@ -55,6 +60,7 @@ pub(super) fn rows(runner: &Runner, snapshot: &Snapshot) -> Result<Vec<Vec<Value
         adviser.unlabelled_partitions();
         adviser.keys_across_scopes();
         adviser.size(snapshot)?;
+        adviser.growth(runner, snapshot);
         // Only depots write the others, and they are seldom apart.
         if matches!(table.mode(), None | Some(Mode::Both)) {
             adviser.counters();
@@ -263,6 +269,34 @@ impl Adviser<'_> {
             suggestion,
         );
         Ok(())
+    }
+
+    fn growth(&mut self, runner: &Runner, snapshot: &Snapshot) {
+        let (catalog, table) = (self.catalog, self.table);
+        let time_with = |words, may_be_null| {
+            let is_meant = |it: &&Column| {
+                is_time(it) && has_word(&it.name, words) && it.not_null != may_be_null
+            };
+            table.columns.iter().find(is_meant)
+        };
+        let mut lineage = std::iter::once(table).chain(catalog.scope_ancestors(table));
+        if let Some(time) = time_with(EVENT_WORDS, false)
+            && matches!(catalog.scope_root(table).scope, ScopeRule::Column(_))
+            && lineage.all(|it| it.retention.is_none())
+            && snapshot.committed_rows(table) >= LARGE_TABLE_ROWS
+            && runner.transaction.require_ageable(table).is_ok()
+        {
+            let unless = time_with(ENDING_WORDS, true)
+                .map(|it| format!("{} IS NULL", quote_identifier(&it.name)));
+            let arguments =
+                Vec::from_iter(["90 days", &time.name].into_iter().chain(unless.as_deref()));
+            let suggestion = self.statement("retention", &arguments);
+            self.add(
+                None,
+                "it is large and has no retention rule, so its old rows never leave the tablets",
+                Some(suggestion),
+            );
+        }
     }
 
     fn counters(&mut self) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use siding_members::AGEING;
 use siding_query::{VirtualCursor, VirtualRead};
 use siding_store::{ColumnId, Dot, Location, ScopeId, TableId};
-use siding_tables::catalog::ScopeRule;
+use siding_tables::catalog::{Column, ScopeRule};
 use siding_tables::{Retention, Snapshot, Table, TableLock, Wait, from_members, from_store};
 use siding_values::{
     Body, Call, Context, Library, Result, Type, Value, bail, error, timestamp_from_unix_micros,
@@ -62,6 +62,12 @@ pub(super) fn declare(library: &mut Library) {
     });
 }
 
+/// Whether rows can age by it.
+pub(super) fn is_time(column: &Column) -> bool {
+    let types = [Type::TIMESTAMPTZ, Type::TIMESTAMP, Type::DATE];
+    column.generated.is_none() && types.iter().any(|it| column.data_type.base().is(it))
+}
+
 /// Locks the table of the first argument.
 fn table_to_age<'a>(call: &Call<'a>) -> Result<(&'a Runner, Arc<Table>)> {
     let (runner, oid) = (administrator(call)?, call.oid(0));
@@ -93,21 +99,18 @@ fn set_retention(call: &Call) -> Result<Value> {
         );
     }
     let column = &table.columns[column_position(&table, call.text(2))?];
-    let data_type = column.data_type.base();
-    if ![Type::TIMESTAMPTZ, Type::TIMESTAMP, Type::DATE]
-        .iter()
-        .any(|it| data_type.is(it))
-    {
-        bail!(
-            DATATYPE_MISMATCH,
-            "the time column \"{}\" must be a timestamp or a date, and not {data_type}",
-            column.name
-        );
-    } else if column.generated.is_some() {
+    if column.generated.is_some() {
         bail!(
             FEATURE_NOT_SUPPORTED,
             "the time column \"{}\" cannot be a generated column",
             column.name
+        );
+    } else if !is_time(column) {
+        bail!(
+            DATATYPE_MISMATCH,
+            "the time column \"{}\" must be a timestamp or a date, and not {}",
+            column.name,
+            column.data_type
         );
     }
     let unless = call
@@ -122,6 +125,9 @@ fn set_retention(call: &Call) -> Result<Value> {
         bail!(INVALID_PARAMETER_VALUE, "keep must be from 0 to 5 years");
     }
     runner.transaction.set_retention(&table, rule)?;
+    if runner.values().get("siding.rehearsal") == Some("on") {
+        return void(Ok(()));
+    }
     // No rollback takes these back, so they come last. The rule must not reach any node before them.
     let engine = runner.engine();
     engine

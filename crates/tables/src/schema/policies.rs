@@ -144,6 +144,8 @@ impl Catalog {
             return Some("it is deferrable");
         } else if self.referrers(table.oid).next().is_some() {
             return Some("other rows refer to its table");
+        } else if super::retention::ages(self, table) {
+            return Some("its rows age");
         }
         (0..table.columns.len())
             .any(is_missing)

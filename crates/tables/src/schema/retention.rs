@@ -108,7 +108,7 @@ pub(crate) fn may_be_in_wrong_period(row: &mut LazyRow) -> bool {
 }
 
 /// Whether rows of `table` may be in periods, by its own rule or an ancestor's.
-fn ages(catalog: &Catalog, table: &Table) -> bool {
+pub(crate) fn ages(catalog: &Catalog, table: &Table) -> bool {
     scopes::lineage(catalog, table).any(|it| it.retention.is_some())
 }
 

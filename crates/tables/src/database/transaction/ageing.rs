@@ -30,13 +30,39 @@ impl Transaction {
         {
             return self.write_retention(table, rule);
         }
+        for follower in self.followers(table) {
+            self.lock_table(follower.oid, TableLock::AccessExclusive, Wait::Block)?;
+        }
+        self.require_ageable(table)?;
+        self.write_retention(table, rule)?;
+        self.state.lock().rescoping.aged.push(table.oid);
+        Ok(())
+    }
+
+    /// The table, and those that take their scope from it.
+    fn followers(&self, table: &Table) -> Vec<Arc<Table>> {
         let catalog = self.catalog();
         let follows = |it: &&Arc<Table>| lineage(&catalog, it).any(|it| it.oid == table.oid);
-        let mut rows = 0;
-        for follower in catalog.tables().filter(follows) {
-            self.lock_table(follower.oid, TableLock::AccessExclusive, Wait::Block)?;
-            rows += self.stored().row_count(TableId(follower.oid));
+        catalog.tables().filter(follows).cloned().collect()
+    }
+
+    /// Fails if `table` cannot be given a rule.
+    pub fn require_ageable(&self, table: &Table) -> Result<()> {
+        let (followers, stored) = (self.followers(table), self.stored());
+        if let Some(hiding) = followers.iter().find(|it| it.set_aside.is_some()) {
+            let error = error!(
+                FEATURE_NOT_SUPPORTED,
+                "the rows of table \"{}\" cannot age while its duplicates are set aside",
+                hiding.name
+            );
+            return Err(
+                error.with_hint("A hidden row would show on the tablets once the other had left.")
+            );
         }
+        let rows: u64 = followers
+            .iter()
+            .map(|it| stored.row_count(TableId(it.oid)))
+            .sum();
         if table.retention_rule().is_none()
             && rows > EARLIER_ROWS_MAX
             && !is_alone(self.database().store())?
@@ -50,8 +76,6 @@ impl Transaction {
                 "Set the rule when the table is created, or before any other node joins.",
             ));
         }
-        self.write_retention(table, rule)?;
-        self.state.lock().rescoping.aged.push(table.oid);
         Ok(())
     }
 
