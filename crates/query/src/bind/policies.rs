@@ -167,22 +167,21 @@ impl Binder<'_> {
         command: PolicyCommand,
         clause: Clause,
     ) -> Result<Vec<(Option<Text>, Expr)>> {
+        let applying = table.policies.iter().filter_map(|policy| match clause {
+            _ if ![command, PolicyCommand::All].contains(&policy.command) => None,
+            Clause::Using => Some((policy, policy.using.as_ref()?)),
+            Clause::Check => Some((policy, policy.check.as_ref().or(policy.using.as_ref())?)),
+        });
+        if !applying.clone().any(|(policy, _)| policy.is_permissive) {
+            return Ok(vec![(None, Expr::boolean(false))]);
+        }
         let (mut permissive, mut all) = (Vec::new(), Vec::new());
-        for policy in &table.policies {
-            let condition = match clause {
-                _ if ![command, PolicyCommand::All].contains(&policy.command) => None,
-                Clause::Using => policy.using.as_ref(),
-                Clause::Check => policy.check.as_ref().or(policy.using.as_ref()),
-            };
-            let Some(condition) = condition else { continue };
+        for (policy, condition) in applying {
             let bound = self.policy_condition(table, policy, condition)?;
             match policy.is_permissive {
                 true => permissive.push(bound),
                 false => all.push((Some(Text::new(&policy.name)), bound)),
             }
-        }
-        if permissive.is_empty() {
-            return Ok(vec![(None, Expr::boolean(false))]);
         }
         all.insert(0, (None, Expr::or(permissive)));
         Ok(all)

@@ -162,7 +162,12 @@ impl Runner {
                 }
                 _ => owner_of(object),
             },
-            Written::Drop { objects, .. } => objects.iter().try_for_each(|object| {
+            Written::Drop { objects, if_exists, .. } => objects.iter().try_for_each(|object| {
+                if let (Object::Policy { name, .. }, false) = (object, *if_exists)
+                    && let Some(table) = self.catalog().table(self.find_object(object)?)
+                {
+                    super::policy::policy_named(&self.catalog(), table, name)?;
+                }
                 let is_part = matches!(object, Object::Trigger { .. } | Object::Policy { .. });
                 self.check_owner_of(object, !is_part).map(drop)
             }),

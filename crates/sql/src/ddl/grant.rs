@@ -178,6 +178,15 @@ impl Runner {
 
     fn granted_object(&self, object: &Object, catalog: &Catalog) -> Result<Oid> {
         if let Object::Function(signature) = object
+            && signature.kind == RoutineKind::Function
+            && let Ok(aggregate) = self.function(&ast::Signature {
+                kind: RoutineKind::Aggregate,
+                ..signature.clone()
+            })
+        {
+            return self.check_may_name(&signature.name).map(|()| aggregate.oid);
+        }
+        if let Object::Function(signature) = object
             && self.function(signature).is_err()
             && (self.functions_named(&signature.name)?.iter()).any(|it| !is_users(it.oid))
         {
@@ -243,6 +252,11 @@ impl Runner {
             )?;
             // What is revoked on a table is revoked on its columns too.
             let of_columns = wanted.unwrap_or(Privileges::OF_COLUMN) & Privileges::OF_COLUMN;
+            let own = self.authority().granted(object.oid, Place::Whole, kind);
+            let has_none = ((own.privileges | own.options) & Privileges::OF_COLUMN).is_empty();
+            if statement.revoke && kind == Kind::Table && !of_columns.is_empty() && has_none {
+                return Err(permission_denied(object.noun, &object.name));
+            }
             for place in self.rights().places(Subject::Object(object.oid)) {
                 if statement.revoke && place != Place::Whole && !of_columns.is_empty() {
                     columns.insert(place, (Some(of_columns), false));
