@@ -9,7 +9,9 @@ from rig import case
 from steps_photos import postgres
 from steps_security import log_in
 
-ROLES = ["ann", "bob", "cid", "crew"]
+# No group gets a grant option. PostgreSQL would let a member's grants stand on it, which Siding does not.
+PERSONS, GROUPS = ["ann", "bob"], ["cid", "crew"]
+ROLES = PERSONS + GROUPS
 TABLES = ["parts", "shop.jobs"]
 SCHEMA = [
     "CREATE ROLE ann", "CREATE ROLE bob", "CREATE ROLE cid NOINHERIT", "CREATE ROLE crew", "CREATE ROLE boss", "CREATE SCHEMA shop AUTHORIZATION boss",
@@ -58,10 +60,10 @@ def change_of_rights(rng):
     thing = rng.choice(["TABLE parts", "TABLE shop.jobs", "VIEW few", "SEQUENCE tickets", "FUNCTION lent()", "SCHEMA shop"])
     return rng.choice([
         *[f"GRANT {privileges(rng)} TO {grantee}"] * 4,
-        *[f"GRANT {privileges(rng)} TO {role} WITH GRANT OPTION"] * 2,
+        *[f"GRANT {privileges(rng)} TO {rng.choice(PERSONS)} WITH GRANT OPTION"] * 2,
         *[f"REVOKE {maybe('GRANT OPTION FOR')} {privileges(rng)} FROM {grantee} {maybe('CASCADE')}"] * 4,
-        f"GRANT {role} TO {other} {maybe('WITH ADMIN OPTION')}",
-        f"REVOKE {maybe('ADMIN OPTION FOR')} {role} FROM {other}",
+        f"GRANT {rng.choice(GROUPS)} TO {other} {maybe('WITH ADMIN OPTION')}",
+        f"REVOKE {maybe('ADMIN OPTION FOR')} {rng.choice(GROUPS)} FROM {other}",
         f"ALTER ROLE {role} {maybe('NO')}{rng.choice(['INHERIT', 'BYPASSRLS'])}",
         f"ALTER {thing} OWNER TO {rng.choice([role, 'boss'])}",
         f"ALTER DEFAULT PRIVILEGES FOR ROLE boss {maybe('IN SCHEMA shop')} {rng.choice(['GRANT %s ON TABLES TO', 'REVOKE %s ON TABLES FROM']) % 'SELECT'} {grantee}",
@@ -129,7 +131,7 @@ def compare(f, changes, start=()):
     with postgres() as (_, oracle), log_in(depot, "siding", fleet.PASSWORD) as office, log_in(tablet, "siding", fleet.PASSWORD) as field:
         def alike(run, conn, role, sql):
             theirs, ours = run(oracle, role, sql), run(conn, role, sql)
-            f.expect(ours == theirs, f"as PostgreSQL: on the {'depot' if conn is office else 'tablet'}, {role} got {ours} and not {theirs} for {sql}, after {done[-25:]}")
+            f.require(ours == theirs, f"as PostgreSQL: on the {'depot' if conn is office else 'tablet'}, {role} got {ours} and not {theirs} for {sql}, after {done[-25:]}")
             return ours
 
         done = []

@@ -196,9 +196,11 @@ def only_a_depots_superuser_writes_functions_that_administer_elsewhere(f):
 
 @case("hole", "SEC-130")
 def dropped_login_comes_back_in_a_database_that_is_kept(f):
-    """The log is lost with all that could tell of it, so the database is not replaced. The spare copies of the logins are sound."""
+    """The log is lost with all that could tell of it, so the database is not replaced. The spare copies of the node's own logins are sound."""
+    f.adds_previous = True
     depot = f.add("depot")
     depot.run(["CREATE TABLE t (note text)", "CREATE USER dismissed PASSWORD 'known'"])
+    depot.upgrade()
     depot.stop()
     depot.start()
     depot.run(["DROP USER dismissed", "CREATE USER hired PASSWORD 'other'"])

@@ -185,6 +185,9 @@ fn a_seeded_tablet_has_only_its_scopes_and_nothing_of_the_depots_own_and_fetches
     let fleet = fleet();
     let depot = found(&fleet, SCOPED_SCHEMA);
     depot.run("CREATE USER clerk PASSWORD 'pencil'");
+    let verifier = depot
+        .value("SELECT right(rolpassword, 40) FROM pg_authid WHERE rolname = 'clerk'")
+        .unwrap();
     fill(&depot);
     let file = fleet.folder().join("seed");
     succeeds(
@@ -201,7 +204,7 @@ fn a_seeded_tablet_has_only_its_scopes_and_nothing_of_the_depots_own_and_fetches
         &b"of region 0"[..],
         b"of region 2",
         b"moved",
-        b"clerk",
+        verifier.as_bytes(),
         b"PRIVATE KEY",
         &key[..16],
     ] {

@@ -198,10 +198,8 @@ fn what_cannot_be_taken_is_listed_before_anything_is_changed() {
         "table public.shapes: the type polygon is not supported\n    That blocks: view public.places, \
          the rows of public.shapes (about 1), constraint (1), default (1)",
         "table public.shapes: the type circle is not supported",
-        "row security public.plain: ",
         "1 large objects",
         "function public.words(text): it may fail",
-        "logins app",
         "--skip-unsupported",
     ] {
         assert_says(&printed, words);

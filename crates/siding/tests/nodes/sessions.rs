@@ -59,7 +59,7 @@ fn a_tablet_may_run_only_ddl_that_changes_nothing_or_is_temporary() {
 }
 
 #[test]
-fn logins_outlive_a_crash_stay_on_their_node_and_lose_their_rights_at_once() {
+fn logins_outlive_a_crash_stay_off_tablets_and_lose_their_rights_at_once() {
     let fleet = fleet();
     let mut depot = found(
         &fleet,
@@ -67,7 +67,7 @@ fn logins_outlive_a_crash_stay_on_their_node_and_lose_their_rights_at_once() {
          CREATE ROLE locked PASSWORD 'pässword'",
     );
     depot.restart().unwrap();
-    let (other, _link) = enrol(&fleet, "other", &depot, &[]);
+    let (other, _link) = enrol(&fleet, "other", &depot, &["1"]);
     assert!(log_in(&other, "app", "pässword").is_err());
     assert!(log_in(&depot, "app", "password").is_err());
     assert!(log_in(&depot, "locked", "pässword").is_err());

@@ -106,7 +106,8 @@ fn the_page_shows_a_lost_value_beside_the_one_that_won() {
     for path in ["/", "/status.json"] {
         assert!(!get(address(&site.tablet), path).contains("classified"));
     }
-    site.tablet.run("CREATE USER clerk PASSWORD 'pencil' IN ROLE pg_read_all_data");
+    site.tablet
+        .run("CREATE USER clerk PASSWORD 'pencil' IN ROLE pg_read_all_data");
     log_in(&browser, "clerk", "pencil");
     browser.sees("#lost-rows", SECRET);
     assert_eq!(
@@ -141,7 +142,8 @@ fn the_page_shows_rows_only_after_a_login_and_keeps_itself_up_to_date() {
     );
     assert_eq!(browser.errors(), json!([]));
 
-    site.tablet.run("CREATE USER clerk PASSWORD 'pencil' IN ROLE pg_read_all_data");
+    site.tablet
+        .run("CREATE USER clerk PASSWORD 'pencil' IN ROLE pg_read_all_data");
     log_in(&browser, "clerk", "pen");
     browser.sees("#refusal", "do not match");
     browser.errors();

@@ -162,7 +162,9 @@ impl Runner {
                 }
                 _ => owner_of(object),
             },
-            Written::Drop { objects, if_exists, .. } => objects.iter().try_for_each(|object| {
+            Written::Drop {
+                objects, if_exists, ..
+            } => objects.iter().try_for_each(|object| {
                 if let (Object::Policy { name, .. }, false) = (object, *if_exists)
                     && let Some(table) = self.catalog().table(self.find_object(object)?)
                 {

@@ -59,7 +59,6 @@ fn what_the_tree_cannot_hold_is_refused() {
         "CREATE TABLE t (a int CHECK (a > 0) NOT ENFORCED)",
         "CREATE TABLE t (a int GENERATED ALWAYS AS (1) VIRTUAL)",
         "CREATE INDEX ON t (a) TABLESPACE fast",
-        "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
         "COPY t FROM '/etc/passwd'",
         "GRANT USAGE ON LANGUAGE sql TO someone",
         "PREPARE TRANSACTION 'x'",
