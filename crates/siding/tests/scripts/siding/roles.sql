@@ -1,11 +1,9 @@
--- A role reads; with pg_write_all_data it writes and changes the schema; only a superuser administers.
+-- What is particular to Siding in roles. Only a superuser administers.
 CREATE TABLE t (id serial);
 > CREATE TABLE
-CREATE USER reader PASSWORD 'secret';
-> NOTICE 00000
+CREATE USER reader PASSWORD 'secret' IN ROLE pg_read_all_data;
 > CREATE ROLE
 CREATE USER application PASSWORD 'secret';
-> NOTICE 00000
 > CREATE ROLE
 CREATE USER reader;
 > ERROR 42710
@@ -33,7 +31,7 @@ SET ROLE application;
 INSERT INTO t DEFAULT VALUES;
 > INSERT 0 1
 CREATE INDEX ON t (id);
-> CREATE INDEX
+> ERROR 42501
 SELECT siding.create_invite();
 > ERROR 42501
 SELECT siding.set_scope_column('t', 'id');
@@ -65,14 +63,15 @@ b: BEGIN; ALTER ROLE application PASSWORD 'other';
 REVOKE pg_write_all_data FROM application;
 > REVOKE ROLE
 b: COMMIT;
-> ERROR 40001
+> COMMIT
 b: INSERT INTO t DEFAULT VALUES;
 > ERROR 42501
 
 -- A prepared statement follows "$user".
-CREATE SCHEMA application; CREATE TABLE application.t AS SELECT 7 AS id; PREPARE p AS SELECT id FROM t;
+CREATE SCHEMA AUTHORIZATION application; CREATE TABLE application.t AS SELECT 7 AS id; GRANT SELECT ON application.t TO application; PREPARE p AS SELECT id FROM t;
 > CREATE SCHEMA
 > SELECT 1
+> GRANT
 > PREPARE
 SET ROLE application; EXECUTE p; RESET ROLE;
 > SET
@@ -80,34 +79,38 @@ SET ROLE application; EXECUTE p; RESET ROLE;
 > 7
 > RESET
 
--- Privileges on single objects are not kept. What would suggest that they are fails, unless it comes from a dump.
-GRANT SELECT ON ALL TABLES IN SCHEMA public TO application;
-> WARNING 01000
-> GRANT
-GRANT INSERT ON ALL TABLES IN SCHEMA public TO application;
-> ERROR 0A000
-GRANT SELECT ON t TO application;
-> ERROR 0A000
-REVOKE INSERT ON t FROM application;
-> ERROR 0A000
-REVOKE ALL ON t FROM PUBLIC;
-> ERROR 0A000
-GRANT INSERT ON t TO PUBLIC;
-> ERROR 0A000
+-- Only a dump may name a role that does not exist.
 REVOKE ALL ON t FROM not_yet_made;
 > ERROR 42704
-SET check_function_bodies = false;
+SET check_function_bodies = false; SET search_path = ''; GRANT SELECT ON public.t TO not_yet_made; RESET search_path;
 > SET
-GRANT SELECT ON t TO application;
-> ERROR 0A000
-SET search_path = ''; GRANT SELECT ON public.t TO application; RESET search_path;
 > SET
 > WARNING 01000
 > GRANT
 > RESET
-CREATE FUNCTION wipe() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM public.t';
-> WARNING 01000
+
+-- What is not kept is refused.
+REVOKE EXECUTE ON FUNCTION pg_sleep(float8) FROM PUBLIC;
+> ERROR 0A000
+REVOKE SELECT ON pg_class FROM PUBLIC;
+> ERROR 0A000
+ALTER ROLE application RENAME TO app;
+> ERROR 0A000
+
+-- A dump grants on an aggregate as on a function.
+CREATE FUNCTION plus(int, int) RETURNS int RETURN $1 + $2; CREATE AGGREGATE total(int) (sfunc = plus, stype = int);
 > CREATE FUNCTION
-SET ROLE application; SELECT wipe();
+> CREATE AGGREGATE
+REVOKE ALL ON FUNCTION total(int) FROM PUBLIC;
+> REVOKE
+SET ROLE application; SELECT total(1);
 > SET
 > ERROR 42501
+
+-- A superuser can lend its calls.
+CREATE FUNCTION invite() RETURNS bool SECURITY DEFINER LANGUAGE sql AS 'SELECT siding.create_invite() IS NOT NULL';
+> CREATE FUNCTION
+SET ROLE application; SELECT invite();
+> SET
+> invite bool
+> t

@@ -15,7 +15,7 @@ SET standard_conforming_strings = off;
 > ERROR 0A000
 SET array_nulls = off;
 > ERROR 0A000
-CREATE ROLE temporary_worker VALID UNTIL '2030-01-01';
+CREATE ROLE old_worker PASSWORD 'md5a3556571e93b0d20722ba62be61e8c2d';
 > ERROR 0A000
 EXPLAIN (FORMAT yaml) SELECT 1;
 > ERROR 0A000
