@@ -35,7 +35,7 @@ A small batch is held, and so passed on, only once its sender has been quiet for
 
 **A hole looked like a fetch.** In seed 27 of `rows_that_have_moved_stay_deleted`, a tablet got the heads of a move's new scope from a mate that had lost the row. The depot's batch then told the old scope
 where the row had gone, so the tablet forwarded its old values, and called that merge off for good: no batch brings what heads cover, and a repair waits for equal heads.
-Going ahead in doubt would have cost the tablet its table. So forwarding is no fetch if the mover's head there covers the move (`Placer::fills_a_hole`), and the row has its old values until the repair.
+Going ahead in doubt would have cost the tablet its table. So in 0.6.0 forwarding was no fetch if the mover's head there covered the move, and the row had its old values until the repair.
 At first that held only for small merges, since a large one gave its placer the heads only at its end.
 A drag has its parent's rank and no mover, so the rule cannot tell a lost child.
 
@@ -45,5 +45,17 @@ A tablet that meets only the damaged mate still waits until it calls a depot.
 
 **Tests.** `sync/tests/sync/returning.rs`, and the cases of SYNC-312.
 
-**Still open:** the old values that such a row shows until the repair. No proof says that this must be: the tablet could hide the row instead, but would then show its transaction without it.
-`a_row_that_a_damaged_mate_has_lost_never_shows_its_old_values` is expected to fail.
+## The old values
+
+A node that does not hold everything now forwards nothing into such a hole (`awaits_repair` in `moves/forwarding.rs`), and the placer's exception is gone. The row is out of sight until the repair.
+We had objected that its transaction then shows without it. But the tablet has shown just that since it took the mate's heads, as it does for any row that a mate leaves out.
+A full depot still forwards, since it has every scope that the row was written in, and its values may be all that is left.
+
+**Test.** `a_row_that_a_damaged_mate_has_lost_never_shows_its_old_values`.
+
+**Still open:** a row that returns to a scope where the node had it before. Its old cell there says that it has left, and yet makes it count as here, so it shows with nothing forwarded.
+We had `Document::is_here` ask where that cell points, and the test passed. But that changed which of the pinned documents are visible (67 of 20,750 winning cells), so it needs a feature, and we took it back.
+`nor_does_a_row_that_has_returned_to_an_earlier_scope` is expected to fail.
+
+The cause is wider than moves. By reading, if a mate leaves out a write behind true heads, a node that goes on showing the row has the earlier value until the repair.
+Only a damaged node that sent no head beyond its holes would end all of these.

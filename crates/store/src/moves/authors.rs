@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use siding_crdt::version_vector::is_covered;
 use siding_crdt::{
     Cell, CellValue, ColumnId, Document, Dot, HybridTimestamp, Origin, ScopeId, Version,
     VersionVector, WriterId,
@@ -16,7 +17,15 @@ use crate::read::snapshot::Snapshot;
 #[derive(Clone)]
 pub(crate) struct NewWriters {
     own: WriterId,
-    arriving: Arc<BTreeMap<(ScopeId, WriterId), Origin>>,
+    arriving: Arc<BTreeMap<(ScopeId, WriterId), Arriving>>,
+}
+
+/// These fields of a head that the change brings.
+#[derive(Clone)]
+struct Arriving {
+    origin: Origin,
+    latest: u64,
+    undecided: Vec<u64>,
 }
 
 impl NewWriters {
@@ -27,13 +36,30 @@ impl NewWriters {
     }
 
     pub(crate) fn add(&mut self, heads: &VersionVector) {
-        let origins = heads.iter().map(|(lane, head)| (*lane, head.origin));
-        Arc::make_mut(&mut self.arriving).extend(origins);
+        let all = Arc::make_mut(&mut self.arriving);
+        for (lane, head) in heads {
+            let arriving = Arriving {
+                origin: head.origin,
+                latest: head.latest,
+                undecided: head.undecided.clone(),
+            };
+            all.insert(*lane, arriving);
+        }
+    }
+
+    /// Whether the heads in `scope` cover the transaction `write` once the change is made.
+    pub(crate) fn cover(&self, now: &Snapshot, scope: ScopeId, write: Version) -> Result<bool> {
+        let arriving = self.arriving.get(&(scope, write.author));
+        if arriving.is_some_and(|it| is_covered(write, it.latest, &it.undecided)) {
+            return Ok(true);
+        }
+        let stored = now.head(scope, write.author)?;
+        Ok(stored.is_some_and(|head| head.covers(write)))
     }
 
     fn origin(&self, now: &Snapshot, scope: ScopeId, writer: WriterId) -> Result<Option<Origin>> {
         match self.arriving.get(&(scope, writer)) {
-            Some(origin) => Ok(Some(*origin)),
+            Some(arriving) => Ok(Some(arriving.origin)),
             None => Ok(now.head(scope, writer)?.map(|head| head.origin)),
         }
     }

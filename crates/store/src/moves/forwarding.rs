@@ -79,7 +79,11 @@ pub(crate) fn forward(
         && document.cell(ColumnId::DELETED).is_some()
         && document.columns().all(|cell| cell.erased)
         && !document.has_beaten_changes();
-    if holdings.contains(home) && document.may_enter(home) && !may_be_collected {
+    if holdings.contains(home)
+        && document.may_enter(home)
+        && !may_be_collected
+        && !awaits_repair(now, document, home, holdings, writers)?
+    {
         informed.push(home);
         for cell in document.winners() {
             // A copy must not stand in for a root that was collected.
@@ -200,6 +204,32 @@ pub(crate) fn forward(
         document.join_cell(list);
     }
     Ok(sources)
+}
+
+/// Whether the heads in `home` cover the row's move there, and yet it has not come. A damaged peer has then left it out, with
+/// whatever was written to it on the way. So its old values are not copied there, and it is left to a repair, as any row that such a peer has lost.
+///
+/// A node that holds everything never waits, since the values that it has may be all that is left.
+fn awaits_repair(
+    now: &Snapshot,
+    row: &Document,
+    home: ScopeId,
+    holdings: &ScopeSet,
+    writers: &NewWriters,
+) -> Result<bool> {
+    if *holdings == ScopeSet::Everything || row.is_deleted() {
+        return Ok(false);
+    }
+    match row.cell(ColumnId::RELOCATION) {
+        // A drag has no mover, and so no head tells of it.
+        Some(word) if word.scope != home && !is_drag(word) => {
+            let there = row.cell_in(home, ColumnId::RELOCATION);
+            let is_missing =
+                there.is_none_or(|it| it.version < word.version && !is_location_in(it, home));
+            Ok(is_missing && writers.cover(now, home, word.version)?)
+        }
+        _ => Ok(false),
+    }
 }
 
 /// For a row of 0.1.0 whose real root is being copied to `home`: the link that 0.1.0 wrote with such a copy. It tells that the

@@ -247,14 +247,26 @@ fn a_move_that_beats_a_rows_return_shows_no_half_of_what_was_written_after_that(
 #[test]
 fn a_tablet_that_got_a_move_from_a_damaged_mate_goes_on_and_is_repaired() {
     for other_rows in [0, 3000] {
-        meet_a_damaged_mate(other_rows);
+        meet_a_damaged_mate(false, other_rows);
+        meet_a_damaged_mate(true, other_rows);
+    }
+}
+
+#[test]
+fn a_row_that_a_damaged_mate_has_lost_never_shows_its_old_values() {
+    for other_rows in [0, 3000] {
+        assert_old_values_never_show(false, other_rows);
     }
 }
 
 #[test]
 #[should_panic(expected = "the row shows the value that it left behind")] // Open bug: SYNC-312
-fn a_row_that_a_damaged_mate_has_lost_never_shows_its_old_values() {
-    let (mut fleet, row) = fleet_after_a_damaged_mate(0);
+fn nor_does_a_row_that_has_returned_to_an_earlier_scope() {
+    assert_old_values_never_show(true, 0);
+}
+
+fn assert_old_values_never_show(has_lived_in_b: bool, other_rows: usize) {
+    let (mut fleet, row) = fleet_after_a_damaged_mate(has_lived_in_b, other_rows);
     fleet.flights_until(|it| {
         it.store(TABLET)
             .snapshot()
@@ -268,11 +280,14 @@ fn a_row_that_a_damaged_mate_has_lost_never_shows_its_old_values() {
     );
 }
 
-/// The tablet has the heads of a row's move and not the row, and has just called the depot. Its batch has so many `other_rows`.
-fn fleet_after_a_damaged_mate(other_rows: usize) -> (Fleet, RowKey) {
+/// The tablet has the heads of a row's move to b and not the row, and has just called the depot. Its batch has so many `other_rows`.
+fn fleet_after_a_damaged_mate(has_lived_in_b: bool, other_rows: usize) -> (Fleet, RowKey) {
     let (second_depot, damaged) = (2, 3);
     let mut fleet = Fleet::new(Tuning::ONE_PIECE, &["all", "ab", "all", "b"]);
-    let row = fleet.insert(DEPOT, "a", 1)[0];
+    let row = fleet.insert(DEPOT, if has_lived_in_b { "b" } else { "a" }, 1)[0];
+    if has_lived_in_b {
+        scatter(&fleet, DEPOT, &[(row, 'a')]);
+    }
     scatter(&fleet, DEPOT, &[(row, 'z')]);
     fleet.update(DEPOT, &[row], b"in z");
     fleet.sync(TABLET, DEPOT);
@@ -290,8 +305,8 @@ fn fleet_after_a_damaged_mate(other_rows: usize) -> (Fleet, RowKey) {
     (fleet, row)
 }
 
-fn meet_a_damaged_mate(other_rows: usize) {
-    let (mut fleet, row) = fleet_after_a_damaged_mate(other_rows);
+fn meet_a_damaged_mate(has_lived_in_b: bool, other_rows: usize) {
+    let (mut fleet, row) = fleet_after_a_damaged_mate(has_lived_in_b, other_rows);
     for _ in 0..5 {
         fleet.settle();
         assert!(fleet.store(TABLET).snapshot().tables_in_doubt().is_empty());
