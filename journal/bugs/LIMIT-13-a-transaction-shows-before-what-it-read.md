@@ -5,3 +5,18 @@
 - **No proof that it must be so.** A transaction could depend on every scope that it read. Each such dependency would hold batches back as half a transaction does ([SYNC-500](sync-500-a-half-stops-a-scope-between-depots.md)),
   and an urgent transaction would wait for the backlog that it is meant to pass. That was not built.
 - **Test:** `a_transaction_comes_after_what_it_read_in_another_scope` is expected to fail.
+
+## Options for 0.7.0
+
+All are reasoned, and none was built. With a scope for each region and week, a rule must be cheap, and must not make a node wait for a scope that it lacks.
+
+| option | what is wrong with it |
+| --- | --- |
+| Take an empty position in each scope that was read, and depend on that | It needs no new format. But a named position puts a node in doubt if rows have come to it from that scope, so it would wait for a period that it has dropped. A depot would hold back whatever a narrower mate carries, and need a release if the author is lost, although no write is. One scan on a full depot would write a head in each of 100,000 scopes. |
+| Depend on the dots of the cells that were read | It seldom waits, since depots have most of those. But a row that was found absent has no dot, a scan names thousands of lanes, and those too are named positions. |
+| Depend on the lanes that some member may lack | Crews are away for a week, so that is hundreds of lanes for each scope, in a head that goes with every batch. |
+| Record nothing, and take a head only from a sender with all scopes that its writer and the receiver share | A full depot's heads are in every batch. A tablet could then take nothing from a narrower mate, or from two regional depots. |
+| Name the scopes that were read, or "all", with no position. Take the head only from a snapshot that shows those of them which the receiver holds | The best. It is a few bytes, writes in no other scope, and brings no doubt. Mates with the same scopes never wait. |
+
+The last needs a signed field in heads, and so a level and a feature. Each manifest must say which scopes its snapshot shows, and `tables` must note the scopes that a statement reads.
+Two waits also need a new end: a depot's for a lost author, and that of a tablet whose two scopes come from two regional depots.
