@@ -12,9 +12,26 @@ Found by an independent model-run test of 0.4.0.
 
 A salvage's record has the same bound, which is the head that it kept (`a_salvage_gives_up_nothing_that_it_has_kept`).
 
-**Cost, and what is left.** Both records have a third field. Those of 0.4.0 and before have no lower bound, and keep their meaning: nodes have applied batches by them, and would hold each other back if it changed.
-`release_by_0_4_0_tears_an_earlier_transaction` is expected to fail.
+## The records of 0.4.0 and before
 
-**In 0.6.0** a release by 0.4.0 is a stated limit, with a case of what happens ([earlier-releases.md](../earlier-releases.md)).
+Those have no lower bound. 0.5.0 and 0.6.0 let them waive the whole lane, and 0.6.0 called that a limit, until [a second attempt at each proof](../limits-that-stand.md) found that a depot's head still tells.
 
-[A second attempt at each proof](../limits-that-stand.md) took that back, since a depot's head still tells. The expected failure is there again.
+| option | verdict |
+| --- | --- |
+| Such a record counts only in a depot's batch | Reasoned. A tablet whose two scopes come from two regional depots, or from a mate, would wait for good. |
+| It counts in the batch of any sender that shows the scope | Reasoned. A mate that an earlier release has torn would pass the half on. |
+| Every full depot states a bound | Reasoned. The lowest bound wins, and a depot that is behind would give up too much. |
+| **The depot that made it states the bound, and until then only a depot's batch stands in for that** | Chosen. |
+
+The bound is an ordinary release, written at a start (`Membership::bound_earlier_releases`), so it needs no feature. Another full depot writes it if the maker no longer is one.
+We had feared that it would hold back nodes which had applied batches by the old record. They wait only for what the depot has, as after any release.
+
+Until it is there, a dependency is waived if the group has a depot's own snapshot with the head that names it, or if the node already does without it (`Join::has_all_that_survives`).
+Without that, a new tablet could not join a fleet whose depots still run 0.6.0. If the maker never starts again, a second `siding.release` writes the bound.
+
+**Cost.** A node of 0.6.0 lists such a release twice, under one id, and still tears as it did.
+
+**What a node cannot tell.** Before the bound has reached it, a node believes a depot that holds the lost scope. That depot may itself show the half, because an earlier release applied it there.
+Or it may supply that scope as a new one, and have heard nothing since before the transaction. Its batch is then the same as if the first transaction's half had been lost too.
+
+**Tests.** `release_by_0_4_0_tears_an_earlier_transaction`, and `sync/tests/sync/unbounded_releases.rs`.

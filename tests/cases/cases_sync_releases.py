@@ -9,7 +9,7 @@ HELD = "SELECT name FROM siding.peers WHERE held_back"
 COLLECT = ["--collect-every-ms", "200"]
 
 
-def earlier_transaction_and_a_release(f, is_released, afterwards=lambda: None, is_torn=False):
+def earlier_transaction_and_a_release(f, is_released, afterwards=lambda: None):
     depot = founder(f, *DEFECTS)
     mate = listening(f, "mate", [depot], (1,))
     writer, reader = f.add("writer", [depot, mate], (1, 2)), f.add("reader", [depot, mate], (1, 2))
@@ -35,7 +35,7 @@ def earlier_transaction_and_a_release(f, is_released, afterwards=lambda: None, i
     until(lambda: len(answer(reader, query)) == 1, 5, 0.3)
     time.sleep(10)
     f.note("the reader has", answer(reader, ALL), "and holds back", answer(reader, HELD))
-    f.expect((len(answer(reader, query)) == 1) == is_torn, f"whole: the reader has {answer(reader, ALL)}, and the depot {on_depot}; listed are {listed(reader)}")
+    f.expect(len(answer(reader, query)) != 1, f"whole: the reader has {answer(reader, ALL)}, and the depot {on_depot}; listed are {listed(reader)}")
 
 
 @case("wrong", "WAITS-2")

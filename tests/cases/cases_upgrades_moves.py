@@ -5,7 +5,7 @@ import os
 from cases_history_authors import author_of_a_moved_row
 from cases_sync_releases import earlier_transaction_and_a_release, restore_to_before_a_rule
 from cases_upgrades_namesakes import NEEDS_0_4
-from rig import Skip, by_hand, case, expected_failure, listed
+from rig import Skip, by_hand, case, listed
 from steps_sync import DEFECTS, comes_to
 
 
@@ -35,21 +35,28 @@ def row_that_0_4_0_has_moved_names_its_writer(f):
 
 
 @by_hand(NEEDS_0_4)
-@expected_failure
 @case("wrong", "WAITS-2")
 def release_by_0_4_0_tears_an_earlier_transaction(f):
     earlier_transaction_and_a_release(f, True, begin_with_the_old_release(f))
+    depot, reader = f.nodes[0], f.nodes[-1]
+    depot.start()
+    reader.heal()
+    comes_to(f, "whole", reader, "SELECT count(*) FROM defects WHERE note = 'whole'", [("2",)])
+    f.expect([it[0] for it in listed(reader)] == ["incomplete"], f"listed: {listed(reader)}")
 
 
 @by_hand(NEEDS_0_4)
 @case("held", "WAITS-2")
-def release_by_0_4_0_tears_an_earlier_transaction_until_a_depot_is_reached(f):
-    earlier_transaction_and_a_release(f, True, begin_with_the_old_release(f), is_torn=True)
-    depot, reader = f.nodes[0], f.nodes[-1]
-    f.expect([it[0] for it in listed(reader)] == ["incomplete"], f"listed: {listed(reader)}")
-    depot.start()
-    reader.heal()
-    comes_to(f, "whole", reader, "SELECT count(*) FROM defects WHERE note = 'whole'", [("2",)])
+def upgraded_depot_bounds_its_release_so_that_a_mate_is_enough(f):
+    upgrade = begin_with_the_old_release(f)
+
+    def give_the_mate_both_scopes():
+        upgrade()
+        depot, mate = f.nodes[:2]
+        depot.rows("SELECT siding.set_scopes('mate', ARRAY['1', '2'])")
+        comes_to(f, "set-up", mate, "SELECT count(*) FROM defects", [("3",)])
+    earlier_transaction_and_a_release(f, True, give_the_mate_both_scopes)
+    comes_to(f, "not held", f.nodes[-1], "SELECT count(*) FROM defects", [("3",)])
 
 
 def release_an_old_move(f, change, wanted):

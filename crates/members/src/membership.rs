@@ -824,19 +824,35 @@ impl Membership {
                         "only a full depot may release a batch that is held back",
                     ));
                 }
-                if need.position <= surviving {
-                    continue;
-                }
-                change.state(
-                    release_row(&need),
-                    Kind::Release.column(&(need.position, node, surviving)),
-                    &(need, node, surviving),
-                );
+                change.release(need, node, surviving);
             }
         }
         let is_any = !change.rows.is_empty();
         self.commit(change)?;
         Ok(is_any)
+    }
+
+    /// States the releases of 0.4.0 and earlier again, with the position up to which their lanes survive here.
+    ///
+    /// The depot that made one has all that survived. Another may not, and so speaks only if that one is no longer a full depot.
+    pub fn bound_earlier_releases(&self) -> Result<()> {
+        let (roster, mut change) = (self.roster(), Change::default());
+        let is_full_depot = |node: NodeId| -> Result<bool> {
+            let member = roster.member(node)?.filter(|it| it.shut_out.is_none());
+            Ok(member.is_some_and(|it| it.role() == NodeRole::FullDepot))
+        };
+        let own = self.store.node();
+        if self.store.needs_salvage() || !is_full_depot(own)? {
+            return Ok(());
+        }
+        for (release, maker) in roster.releases_to_bound()? {
+            if maker == Some(own) || !maker.map_or(Ok(false), is_full_depot)? {
+                let need = release.need;
+                let head = roster.snapshot.head(need.scope, need.writer)?;
+                change.release(need, release.peer, head.map_or(0, |it| it.position));
+            }
+        }
+        self.commit(change)
     }
 
     /// Tells the fleet to wait no more for the places that a salvage of this node has given up. It lists nothing, since the
@@ -909,6 +925,14 @@ pub(crate) struct Change {
 }
 
 impl Change {
+    /// Gives up what lies between `surviving` and `need`, for a batch of `peer`.
+    fn release(&mut self, need: Dependency, peer: NodeId, surviving: Seq) {
+        if surviving < need.position {
+            let column = Kind::Release.column(&(need.position, peer, surviving));
+            self.state(release_row(&need), column, &(need, peer, surviving));
+        }
+    }
+
     pub(crate) fn state(&mut self, row: RowKey, column: ColumnId, statement: &impl Serialize) {
         self.rows
             .entry(row)

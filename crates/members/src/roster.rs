@@ -234,9 +234,32 @@ impl Roster {
     pub fn releases(&self) -> Result<Vec<Release>> {
         let mut releases = Vec::new();
         for row in self.snapshot.rows(layout::RELEASES).documents() {
-            releases.extend(releases_in(&row?.1));
+            let row = row?.1;
+            let earlier = Vec::from_iter(unbounded_releases_in(&row).map(|it| it.0));
+            let is_new = |it: &Release| {
+                !(earlier.iter()).any(|other| (other.need, other.peer) == (it.need, it.peer))
+            };
+            releases.extend(releases_in(&row).filter(is_new));
+            releases.extend(earlier);
         }
         Ok(releases)
+    }
+
+    /// The releases of 0.4.0 and earlier that no depot has stated again with a bound, each with the node that made it.
+    pub(crate) fn releases_to_bound(&self) -> Result<Vec<(Release, Option<NodeId>)>> {
+        let mut found = Vec::new();
+        for row in self.snapshot.rows(layout::RELEASES).documents() {
+            let row = row?.1;
+            let has_bound = |old: &Release| releases_in(&row).any(|it| it.need == old.need);
+            found.extend(unbounded_releases_in(&row).filter(|it| !has_bound(&it.0)));
+        }
+        Ok(found)
+    }
+
+    /// Whether a release of 0.4.0 or earlier reaches as far as `dependency`. It does not say how much of the lane survives.
+    pub fn is_released_without_bound(&self, dependency: &Dependency) -> Result<bool> {
+        let row = self.document(release_row(dependency))?;
+        Ok(unbounded_releases_in(&row).any(|(it, _)| dependency.position <= it.need.position))
     }
 
     /// What is left of `dependency` without the positions that releases and salvages have given up.
@@ -447,15 +470,25 @@ pub fn lower(dependency: &Dependency, mut ranges: Vec<(Seq, Seq)>) -> Dependency
 }
 
 fn releases_in(document: &Document) -> impl Iterator<Item = Release> {
-    // Up to 0.4.0 a release gave up its lane from the start.
-    let unbounded = Kind::Release.read(document);
-    let unbounded = unbounded.map(|((need, peer), cell)| ((need, peer, 0), cell));
-    let releases = Kind::Release.read(document).chain(unbounded);
+    let releases = Kind::Release.read(document);
     releases.map(|((need, peer, surviving), cell)| Release {
         need,
         surviving,
         peer,
         released_at: cell.version.time.micros,
+    })
+}
+
+/// Those of 0.4.0 and earlier, each with its signer.
+fn unbounded_releases_in(document: &Document) -> impl Iterator<Item = (Release, Option<NodeId>)> {
+    Kind::Release.read(document).map(|((need, peer), cell)| {
+        let release = Release {
+            need,
+            surviving: 0,
+            peer,
+            released_at: cell.version.time.micros,
+        };
+        (release, cell.seal.as_ref().map(|seal| seal.signer))
     })
 }
 

@@ -200,7 +200,7 @@ fn an_expired_invite_still_lets_in_a_node_that_a_member_saw_use_it_in_time() {
 }
 
 #[test]
-fn a_release_lowers_a_dependency_and_one_of_0_4_0_waives_it() {
+fn a_release_lowers_a_dependency_and_one_of_0_4_0_does_once_it_has_a_bound() {
     let founder = Node::founder();
     let (node, membership) = (founder.store.node(), &founder.membership);
     let lane = (ScopeId::GLOBAL, Origin { node, nonce: 7 }.writer());
@@ -217,7 +217,17 @@ fn a_release_lowers_a_dependency_and_one_of_0_4_0_waives_it() {
     let row = snapshot.document(key).unwrap();
     draft.update(key, &row, Location::GLOBAL, earlier).unwrap();
     founder.store.commit(draft).unwrap();
+    assert_eq!([1, 2, 3].map(lowered), [1, 2, 3]);
+    let is_unbounded = |it| {
+        membership
+            .roster()
+            .is_released_without_bound(&at(it))
+            .unwrap()
+    };
+    assert_eq!([1, 2, 3].map(is_unbounded), [true, true, false]);
+    membership.bound_earlier_releases().unwrap();
     assert_eq!([1, 2, 3].map(lowered), [0, 0, 3]);
+    assert!(membership.roster().releases_to_bound().unwrap().is_empty());
     assert_eq!(membership.roster().releases().unwrap().len(), 3);
 }
 

@@ -211,7 +211,12 @@ pub trait Review: Send + Sync {
     /// Whether `siding.release` has given up on this scope and writer, up to this position or
     /// beyond.
     fn is_released(&self, dependency: &Dependency) -> bool {
-        self.lowered(dependency) != *dependency
+        self.lowered(dependency) != *dependency || self.is_released_without_bound(dependency)
+    }
+
+    /// Whether a release of 0.4.0 or earlier reaches as far as `dependency`. That lowers nothing, since it does not say what survives.
+    fn is_released_without_bound(&self, _dependency: &Dependency) -> bool {
+        false
     }
 
     /// What is left of `dependency` without the positions that releases have given up. Earlier transactions of its lane must stay whole.

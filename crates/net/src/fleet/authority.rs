@@ -648,4 +648,9 @@ impl siding_sync::Review for Verdicts {
         self.ask(|review| review.roster().lowered(dependency))
             .unwrap_or(*dependency)
     }
+
+    fn is_released_without_bound(&self, dependency: &Dependency) -> bool {
+        self.ask(|review| review.roster().is_released_without_bound(dependency))
+            .unwrap_or(false)
+    }
 }

@@ -25,7 +25,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use siding_store::{Dependency, Doubt, Item, NodeId, ScopeId, ScopeSet, Seq};
+use siding_store::{Dependency, Doubt, Head, Item, NodeId, ScopeId, ScopeSet, Seq};
 
 use crate::apply::doubts::{Doubter, covered_by};
 use crate::apply::merge::{check_in_time, check_rights};
@@ -540,7 +540,38 @@ impl<'a> Join<'a> {
             .membership
             .get_or_insert_with(|| self.authority.review(&catalog_of(self.transfers)));
         let lowered = membership.lowered(dependency);
-        self.covers(&lowered)
+        let is_unbounded = membership.is_released_without_bound(&lowered);
+        Ok(self.covers(&lowered)? || (is_unbounded && self.has_all_that_survives(&lowered)?))
+    }
+
+    /// Whether the join has as much of the lane of `lost` as a depot that does without it. This stands in for the bound that a
+    /// release of 0.4.0 or earlier lacks, until a full depot has been upgraded and has stated that.
+    fn has_all_that_survives(&self, lost: &Dependency) -> Result<bool> {
+        let is_of_depots_store = |transfer: &&&Transfer| {
+            let (manifest, rights) = (&transfer.manifest, self.authority.rights(&transfer.peer));
+            transfer.is_from_depot
+                && !(manifest.is_passed_on() || manifest.is_relayed || manifest.overtakes)
+                && rights.is_some_and(|it| it.read.contains(lost.scope))
+        };
+        let depots = Vec::from_iter(self.transfers.iter().filter(is_of_depots_store));
+        if !self.view.shown_scopes.contains(lost.scope) {
+            return Ok(depots.iter().any(|it| it.offers(lost.scope)));
+        }
+        let names_it = |head: &Head| {
+            let mut needs = head.dependencies();
+            needs.any(|it| it.lane() == lost.lane() && lost.position <= it.position)
+        };
+        let heads = (self.transfers.iter()).flat_map(|it| &it.requirements.across_scopes);
+        for (lane, head) in heads.map(Arc::as_ref).filter(|it| names_it(&it.1)) {
+            let mut depots_heads = depots.iter().flat_map(|it| it.basis());
+            let stored = self.view.snapshot.head(lane.0, lane.1)?;
+            if depots_heads.any(|it| it.lane() == *lane && head.position <= it.position)
+                || stored.as_ref().is_some_and(names_it)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

@@ -35,5 +35,6 @@ mod transfers;
 /// As in the node. It makes the simulation a good deal quicker.
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+mod unbounded_releases;
 mod undertaker;
 mod urgent;

@@ -65,7 +65,12 @@ struct View {
     regional_depots: BTreeSet<NodeId>,
     /// Each with the position up to which its lane survives.
     released: Vec<(Dependency, Seq)>,
+    /// Whether the node takes a release with [`NO_BOUND`] to give up its lane from the start, as 0.6.0 does.
+    is_of_first_level: bool,
 }
+
+/// Marks a release of 0.4.0, which does not say how far its lane survives.
+const NO_BOUND: Seq = Seq::MAX;
 
 impl Authority for Membership {
     fn rights(&self, node: &NodeId) -> Option<Rights> {
@@ -142,6 +147,7 @@ impl Authority for Membership {
             granted: self.granted.clone(),
             regional_depots: self.regional_depots.lock().clone(),
             released,
+            is_of_first_level: self.level(&self.store.upgrade().unwrap().node()) == Level::FIRST,
         })
     }
 }
@@ -180,8 +186,17 @@ impl Review for View {
             .released
             .iter()
             .filter(|(it, _)| it.lane() == dependency.lane());
-        let ranges = of_lane.map(|(last, surviving)| (*surviving, last.position));
+        let ranges = of_lane.filter_map(|&(last, surviving)| match surviving {
+            NO_BOUND => self.is_of_first_level.then_some((0, last.position)),
+            _ => Some((surviving, last.position)),
+        });
         lower(dependency, ranges.collect())
+    }
+
+    fn is_released_without_bound(&self, dependency: &Dependency) -> bool {
+        let mut unbounded = self.released.iter().filter(|it| it.1 == NO_BOUND);
+        unbounded
+            .any(|(it, _)| it.lane() == dependency.lane() && dependency.position <= it.position)
     }
 }
 
@@ -198,6 +213,11 @@ fn is_own_release(cell: &Cell) -> bool {
 
 pub fn release(store: &Store, needs: &[Dependency]) {
     let ranges = Vec::from_iter(needs.iter().map(|it| (*it, Seq::MIN)));
+    insert_release(store, postcard::to_stdvec(&ranges).unwrap());
+}
+
+pub fn release_without_bound(store: &Store, needs: &[Dependency]) {
+    let ranges = Vec::from_iter(needs.iter().map(|it| (*it, NO_BOUND)));
     insert_release(store, postcard::to_stdvec(&ranges).unwrap());
 }
 
