@@ -6,6 +6,6 @@
 
 **Cause.** A depot drops a scope once one other depot has it. It does not ask whether it is safe.
 
-**Open.** The drop could ask `Safety` about the scope's heads, counting only the other depots. It would then wait for a backup wherever one holder remains, which changes placement and was not tried.
+**Fix.** The drop asks `Safety` about the scope's heads, counting only the other depots, and the scope is hidden until then ([the design](../scopes-and-safety.md)). A depot of 0.6.0 still drops at once.
 
 **Tests.** `--case BUFFER-4`.

@@ -116,13 +116,13 @@ def regional_depot_returns_the_row_of_a_wiped_tablet(f):
     row_of_a_wiped_tablet_survives(f)
 
 
-@expected_failure
 @case("loss", "BUFFER-4")
 def depot_gives_up_a_scope_only_once_that_is_safe(f):
     row_of_a_wiped_tablet_survives(f, "SELECT siding.set_scopes('north', ARRAY['2'])")
 
 
 @expected_failure
-@case("loss", "BUFFER-5")
+@case("stuck", "BUFFER-5")
 def safe_row_stays_safe_when_it_changes_scope(f):
+    """The row is not lost (`cases_safety_scopes.py`), but it waits for a release although no node can have the rest of the move."""
     row_of_a_wiped_tablet_survives(f, "UPDATE photos SET region = 2")

@@ -7,6 +7,7 @@ happens as early as the product allows. Then every node is killed, so that nothi
 import itertools
 import random
 import shutil
+import time
 
 from rig import LAN, Profile, answer, case, errors, fleet, now, until
 from steps_photos import ATTACH, PROMPT, SCOPE, TABLE, digest, files, jpeg, read
@@ -78,19 +79,18 @@ class Run:
     def rows_on(self, node):
         return {(table, key) for table in ("photos", "visits") for (key,) in node.rows(f"SELECT id FROM {table}")}
 
-    def harm_one(self, let_go, gone=None):
-        """Of the victim's own writes, only those that the act has `let_go` must survive. The folder of `gone` is destroyed too."""
+    def harm_one(self, let_go, *gone):
+        """Of the victim's own writes, only those that the act has `let_go` must survive. The folders of `gone` are destroyed too."""
         f = self.f
         for node in f.nodes:
             node.kill()
-        survivors = [it for it in f.nodes if it is not gone]
-        victim = self.rng.choice([it for it in self.depots * 3 + self.tablets if it is not gone])
-        full = [it for it in self.depots if not it.scopes and it not in (gone, victim)]
+        survivors = [it for it in f.nodes if it not in gone]
+        victim = self.rng.choice([it for it in self.depots * 3 + self.tablets if it not in gone])
+        full = [it for it in self.depots if not it.scopes and it not in (*gone, victim)]
         is_restored = victim in self.depots and (not full or self.rng.random() < 0.5)
         f.note(victim.name, "is restored" if is_restored else "is destroyed")
-        for node in victim, gone:
-            if node:
-                shutil.rmtree(node.dir)
+        for node in victim, *gone:
+            shutil.rmtree(node.dir)
         if is_restored:
             siding(f, "restore", "--data", victim.dir, f"{victim.dir}.backup")
         else:
@@ -111,7 +111,7 @@ class Run:
         began = now()
 
         def missing():
-            for depot in depots if now() > began + RELEASE_AFTER else ():
+            for depot in [it for it in depots if not it.scopes] if now() > began + RELEASE_AFTER else ():
                 for (name,) in depot.rows("SELECT name FROM siding.peers WHERE held_back"):
                     depot.rows("SELECT siding.release(%s)", [name])
             lacking = rows - self.rows_on(judge)
@@ -137,7 +137,7 @@ def any_node_is_lost_just_after_a_wipe(f):
         return tablet.one("SELECT siding.is_safe()")
 
     run.until_it_happens(wipe, [tablet, *f.nodes])
-    run.harm_one(had, gone=tablet)
+    run.harm_one(had, tablet)
 
 
 @case("held", "SYNC-42")
@@ -180,4 +180,43 @@ def any_node_is_lost_just_after_a_revocation(f):
         return run.head.state(f"SET statement_timeout = 1000; SELECT siding.revoke('{old.name}')") is None
 
     run.until_it_happens(revoke, [old, *f.nodes])
-    run.harm_one(had, gone=old)
+    run.harm_one(had, old)
+
+
+def give_other_scopes(run):
+    depot = run.rng.choice(run.depots[1:])
+    depot.scopes = run.rng.choice([(3,), (3,), (1,), (2, 3), (1, 2)])
+    run.f.note(depot.name, "is given", depot.scopes)
+    run.head.rows("SELECT siding.set_scopes(%s, %s::text[])", [depot.name, [*map(str, depot.scopes)]])
+
+
+def move_rows(run):
+    mover = run.rng.choice([run.head, *run.depots])
+    region, parity = run.rng.choice(mover.scopes or (1, 2, 4, 4)), run.rng.randrange(3)
+    state = mover.state(f"UPDATE photos SET region = {region} WHERE id % 2 <> {parity}")
+    run.f.note(mover.name, "moves rows to", region, state or "")
+
+
+@case("held", "BUFFER-4")
+def any_node_is_lost_just_after_depots_and_rows_change_scopes(f):
+    """The tablets are wiped with the fault, so only a depot can return their rows."""
+    run = Run(f, "scopes", [("regional",), ("regional",), ("full",), ("regional", "regional"), ("full", "regional")])
+    for _ in range(WILD_STEPS):
+        run.step(True, f.nodes)
+    for node in f.nodes:
+        node.heal(LAN)
+    for tablet in run.tablets * 2:
+        run.write(tablet, "photos")
+    f.settle()
+    had = set()
+    for tablet in run.tablets:
+        had |= run.rows_on(tablet)
+        f.require(until(lambda it=tablet: it.one("SELECT siding.is_safe()"), 60), f"set-up: {tablet.name} is not safe")
+    for tablet in run.tablets:
+        tablet.cut()
+    for _ in range(run.rng.randint(2, 5)):
+        run.rng.choice([give_other_scopes, give_other_scopes, move_rows])(run)
+        time.sleep(run.rng.choice([0, 0.2, 1, 2]))
+        if run.rng.random() < 0.5:
+            run.step(True, run.depots)
+    run.harm_one(had, *run.tablets)

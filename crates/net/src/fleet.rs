@@ -13,5 +13,6 @@ pub(crate) mod releases;
 pub(crate) mod restrictions;
 pub(crate) mod retirement;
 pub(crate) mod safety;
+pub(crate) mod shedding;
 pub(crate) mod standing;
 pub(crate) mod wipe;

@@ -68,6 +68,12 @@ pub trait Authority: Send + Sync {
         !takers.is_empty()
     }
 
+    /// Whether this node's copy may be one of those that make a write [safe](crate::copies). If so, it drops no scope until its
+    /// driver has answered a [`PendingDrop`](crate::PendingDrop).
+    fn is_a_counted_copy(&self) -> bool {
+        false
+    }
+
     /// Whether a node applies a batch that puts rows [in doubt](siding_store::Doubt), as a depot does, rather than hold it back.
     fn may_be_in_doubt(&self, node: &NodeId) -> bool {
         self.role(node).is_depot()

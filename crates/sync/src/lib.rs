@@ -55,6 +55,7 @@ pub use outgoing::Stream;
 pub use proto::codec::MAX_FRAME_BYTES;
 pub use proto::manifest::Progress;
 pub use proto::parcel::MAX_PARCEL_BYTES;
+pub use reconcile::takeovers::PendingDrop;
 pub use replica::Replica;
 pub use replica::task::ApplyTask;
 pub use session::flush::Flush;

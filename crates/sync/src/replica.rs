@@ -41,7 +41,7 @@ use crate::proto::chunk::MAX_ITEMS;
 use crate::quota::Quotas;
 use crate::reconcile::hand_over::Bookmark;
 use crate::reconcile::sets::position;
-use crate::reconcile::takeovers::{ScopeDrop, Takeovers};
+use crate::reconcile::takeovers::{PendingDrop, ScopeDrop, Takeovers};
 use crate::replica::packer::Packer;
 use crate::replica::reassignment::Reassignment;
 use crate::replica::receipts::Receipts;
@@ -252,28 +252,37 @@ impl Replica {
         }
     }
 
-    /// Has the scopes dropped that enough peers have taken over. They are hidden instead while a held batch has the only copy of some rows.
+    /// The drops that wait for [an answer](Self::answer_pending_drop), if this node [is a counted copy](Authority::is_a_counted_copy).
+    /// One is listed until it is found safe.
+    pub fn pending_drops(&self) -> Result<Vec<PendingDrop>> {
+        let takeovers = &mut self.schedule.lock().takeovers;
+        takeovers.pending(&self.store.snapshot())
+    }
+
+    /// Takes in whether the scopes of `pending` are safe without this node.
+    pub fn answer_pending_drop(&self, pending: &PendingDrop, is_safe: bool) {
+        self.schedule.lock().takeovers.answer(pending, is_safe);
+        (self.wake)();
+    }
+
+    /// Has the scopes dropped that enough peers have taken over. They are hidden instead while a held batch has the only copy of
+    /// some rows, or while they are not safe without this node.
     pub(crate) fn review_takeovers(&self, schedule: &mut Schedule) -> Result<()> {
         let (own, authority) = (self.store.node(), &*self.authority);
-        let mut is_put_off = false;
         let may_keep_only = |keep: &ScopeSet| {
             let (view, is_stranded) = (self.view(), |it: &Transfer| !it.lies_within(keep));
-            if (self
-                .receipts
-                .undelivered(&view, (own, authority), is_stranded)?)
-            .is_empty()
-            {
-                return Ok(true);
-            }
-            is_put_off = true;
-            if let ScopeSet::Only(shown) = &view.shown_scopes {
-                let lost = shown.iter().filter(|scope| !keep.contains(**scope));
-                schedule.to_hide.extend(lost);
-            }
-            Ok(false)
+            let undelivered = (self.receipts).undelivered(&view, (own, authority), is_stranded)?;
+            Ok(undelivered.is_empty())
         };
-        if let Some(due) = schedule.takeovers.take_due(own, authority, may_keep_only)? {
-            schedule.scope_drop = Some(due);
+        let due = schedule.takeovers.take_due(own, authority, may_keep_only)?;
+        if due.drop.is_some() {
+            schedule.scope_drop = due.drop;
+        }
+        let is_put_off = due.put_off.is_some();
+        if let Some(staying) = due.put_off
+            && let ScopeSet::Only(shown) = self.store.snapshot().shown_scopes()
+        {
+            schedule.to_hide.extend(&staying & &shown);
         }
         if self
             .receipts

@@ -372,6 +372,11 @@ impl siding_sync::Authority for Authority {
             .is_ok_and(|census| census.has_enough_copies(scope, takers))
     }
 
+    fn is_a_counted_copy(&self) -> bool {
+        self.member(self.store.node())
+            .is_some_and(|own| own.was_depot())
+    }
+
     fn may_go_back(&self, peer: &NodeId) -> bool {
         self.mending.lock().contains(peer)
     }

@@ -1,7 +1,7 @@
 //! The one test of whether a copy may be let go.
 //!
 //! A write is *safe* if two depots have it, or one and its latest backup. No single loss or restore of a node can then take it.
-//! A wipe, a table's first move to scopes and the revocation of a depot all ask [`Safety`], each about its own [`Claim`].
+//! A wipe, a table's first move to scopes, the revocation of a depot and its drop of a scope all ask [`Safety`], each about its own [`Claim`].
 //! Attachments in custody are held to the same rule by their receipts.
 //!
 //! Nothing is inferred from what peers were once seen to have. The claim goes in signed *questions* to the depots that hold
@@ -67,6 +67,8 @@ pub struct Safety<'a> {
     effort: Effort<'a>,
     /// If this node is leaving the fleet: the only depots that count.
     remaining: Option<&'a [NodeId]>,
+    /// Whether this node's own copy counts.
+    counts_itself: bool,
     /// Whether regional depots count.
     counts_regional: bool,
     /// Whether a depot that does not answer is taken at its last word.
@@ -79,6 +81,7 @@ impl<'a> Safety<'a> {
             node,
             effort,
             remaining: None,
+            counts_itself: true,
             counts_regional: true,
             trusts_absent: false,
         }
@@ -87,6 +90,13 @@ impl<'a> Safety<'a> {
     pub(crate) fn counting_only(self, remaining: &'a [NodeId]) -> Self {
         Self {
             remaining: Some(remaining),
+            ..self.without_this_node()
+        }
+    }
+
+    pub(crate) fn without_this_node(self) -> Self {
+        Self {
+            counts_itself: false,
             ..self
         }
     }
@@ -149,7 +159,7 @@ impl<'a> Safety<'a> {
         Ok(None)
     }
 
-    fn risk_to(&self, claim: &Claim) -> Result<Option<Risk>> {
+    pub(crate) fn risk_to(&self, claim: &Claim) -> Result<Option<Risk>> {
         for pages in claim.pages().chunks(PAGES_AT_ONCE) {
             if let Some(risk) = self.risk_to_pages(pages)? {
                 return Ok(Some(risk));
@@ -196,9 +206,8 @@ impl<'a> Safety<'a> {
 
     /// Whether the copy of `scope` that `depot` has is one of those that make it safe.
     fn counts(&self, depot: NodeId, scope: ScopeId) -> bool {
-        let is_remaining =
-            |remaining: &[NodeId]| depot != self.node.id && remaining.contains(&depot);
-        self.remaining.is_none_or(is_remaining)
+        self.remaining.is_none_or(|it| it.contains(&depot))
+            && (self.counts_itself || depot != self.node.id)
             && (self.counts_regional || self.node.holds_everything(depot))
             && is_depot_of(self.node, depot, scope)
     }

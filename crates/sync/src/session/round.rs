@@ -22,7 +22,7 @@ use crate::reconcile::audit::Audit;
 use crate::reconcile::hand_over::{self, HandOver};
 use crate::reconcile::reconciler::{Point, Reconciler, Turn};
 use crate::reconcile::sets::{HeadSet, SharedSnapshot, head_point, is_within};
-use crate::reconcile::takeovers::ScopeDrop;
+use crate::reconcile::takeovers::{ScopeDrop, Word};
 use crate::replica::Replica;
 use crate::replica::wants::returning_scopes;
 use crate::session::courier::Courier;
@@ -77,10 +77,12 @@ impl Permissions {
         let involved = snapshot.holdings().union(&ours.read);
         // A hidden scope has fallen behind. If it is given back, it is handed over and fetched anew. But a
         // mate's word is not enough to drop it, so a mate that stands in for the depots brings it up to date.
+        // So does any depot for a copy that counts.
         let hidden = snapshot.hidden_scopes();
         let is_peer_trusted = authority.is_trusted(peer);
         let is_given_back = hidden.iter().any(|scope| ours.read.contains(*scope));
-        let may_catch_up = is_given_back && !is_peer_trusted && authority.may_take_over(peer);
+        let must_keep_it = !is_peer_trusted || authority.is_a_counted_copy();
+        let may_catch_up = is_given_back && must_keep_it && authority.may_take_over(peer);
         if !hidden.is_empty() && !may_catch_up {
             // No set says "all but these". A depot can take them over at once, and any other peer has few scopes.
             let wanted = match (&ours.read, &theirs.read) {
@@ -199,7 +201,7 @@ pub(crate) struct Round {
     hand_over: Option<HandOver>,
     has_handed_over: bool,
     /// The peer's word counts for as long as this is kept.
-    takeover: Option<Arc<ScopeDrop>>,
+    takeover: Option<Arc<Word>>,
 }
 
 impl Round {

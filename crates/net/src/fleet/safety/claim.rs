@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use siding_store::{Dependency, Dot, ScopeId, Seq, Snapshot, WriterId};
+use siding_store::{Dependency, Dot, ScopeId, ScopeSet, Seq, Snapshot, WriterId};
 
 use crate::Result;
 use crate::node::Node;
@@ -36,19 +36,7 @@ impl Claim {
         let mut heads = node.replica.held_heads();
         let snapshot = node.store.snapshot();
         heads.extend(node.store.given_up_writes());
-        for scope in snapshot.scopes()? {
-            if scope == ScopeId::LOCAL {
-                continue;
-            }
-            for found in snapshot.heads(scope, WriterId::MIN..=WriterId::MAX) {
-                let (writer, head) = found?;
-                let up_to = |position| Dependency::at((scope, writer), position);
-                heads.extend(last_work(&snapshot, up_to(head.position))?);
-                // A collected delete has left no item, and an older backup still has its row.
-                let collected = head.horizon.position.min(head.position);
-                heads.extend((collected > 0).then(|| up_to(collected)));
-            }
-        }
+        heads.extend(work_in(&snapshot, |scope| scope != ScopeId::LOCAL)?);
         let mut claim = Self::of_heads(heads);
         let mut files = node.replica.blobs().kept_files(&snapshot)?;
         files.sort_by_key(|(_, write)| write.scope);
@@ -61,6 +49,12 @@ impl Claim {
             claim.push(write.scope, Entry { dot, file });
         }
         Ok(claim)
+    }
+
+    /// The work that `snapshot` has outside the scopes `keep`. Its attachments outlast their rows, in custody.
+    pub fn of_scopes_outside(snapshot: &Snapshot, keep: &ScopeSet) -> Result<Self> {
+        let is_going = |scope| scope != ScopeId::LOCAL && !keep.contains(scope);
+        Ok(Self::of_heads(work_in(snapshot, is_going)?))
     }
 
     pub fn pages(&self) -> &[Page] {
@@ -78,6 +72,22 @@ impl Claim {
             }),
         }
     }
+}
+
+/// How far users' work goes in each lane of the scopes that `is_wanted` picks.
+fn work_in(snapshot: &Snapshot, is_wanted: impl Fn(ScopeId) -> bool) -> Result<Vec<Dependency>> {
+    let mut heads = Vec::new();
+    for scope in snapshot.scopes()?.into_iter().filter(|it| is_wanted(*it)) {
+        for found in snapshot.heads(scope, WriterId::MIN..=WriterId::MAX) {
+            let (writer, head) = found?;
+            let up_to = |position| Dependency::at((scope, writer), position);
+            heads.extend(last_work(snapshot, up_to(head.position))?);
+            // A collected delete has left no item, and an older backup still has its row.
+            let collected = head.horizon.position.min(head.position);
+            heads.extend((collected > 0).then(|| up_to(collected)));
+        }
+    }
+    Ok(heads)
 }
 
 /// The last write up to `head` that is users' work.
