@@ -4,11 +4,13 @@ from rig import LAN, case, listed, until
 from steps_photos import PROMPT, local, set_mode
 from steps_retirement import revoke_after_a_backup
 from steps_strict import restart
+from steps_sync import back_up
 
 
 def narrow_the_old_depot(f, is_revoked):
     old, new = old_and_new(f, PHOTOS)
     f.sync()
+    back_up(f, new)  # Or the scope would only be hidden.
     new.rows("SELECT siding.set_scopes('old', ARRAY['2'])")
     f.require(until(lambda: not old.one("SELECT count(*) FROM photos"), 60), "set-up: the old depot keeps its rows")
     old.stop()
@@ -36,6 +38,7 @@ def successor_that_syncs_only_rows_spares_a_keeper_with_other_scopes(f):
     old, new = old_and_new(f, PHOTOS)
     set_mode(new, "rows")
     f.sync()
+    back_up(f, new)  # Or the scope would only be hidden.
     new.rows("SELECT siding.set_scopes('old', ARRAY['2'])")
     f.require(until(lambda: not old.one("SELECT count(*) FROM photos"), 60), "set-up: the old depot keeps its rows")
     set_mode(old, "rows")

@@ -1,6 +1,7 @@
 """A tablet moves a row into a regional depot's scope, from one that the depot has given up, while the head office is down."""
 from rig import case, errors, expected_failure, until
 from steps_region import JOBS, head_office, jobs, regional, tablet_of
+from steps_sync import back_up
 
 
 def move_without_the_head_office(f, has_depot_written):
@@ -11,6 +12,7 @@ def move_without_the_head_office(f, has_depot_written):
     tablet.stop()
     (east if has_depot_written else office).rows("UPDATE jobs SET note = 'another row' WHERE id = 1")
     f.sync(east)
+    back_up(f, office)  # Or the scope would only be hidden.
     office.rows("SELECT siding.set_scopes('east', ARRAY['2'])")
     f.require(until(lambda: not jobs(east, 1), 60), "set-up: the scope was not given up")
     f.sync(east)

@@ -2,6 +2,7 @@
 from fleet import free_port
 from rig import case, until
 from steps_region import JOBS, calls, head_office, holders, is_safe, jobs, regional, tablet_of, waits
+from steps_sync import back_up
 
 
 def shed_a_placed_scope_unseen(f, is_retaken):
@@ -19,6 +20,7 @@ def shed_a_placed_scope_unseen(f, is_retaken):
     tablet.rows("INSERT INTO jobs VALUES (10, 1, 'work')")
     f.require(until(lambda: is_safe(tablet) and jobs(east, 1) == jobs(west, 1) == 2, 60), f"set-up: {waits(tablet)}")
     tablet.stop()
+    back_up(f, west)  # Or the scope would only be hidden.
     east.rows("SELECT siding.set_copies(1)")
     f.require(until(lambda: not jobs(east, 1), 60), "set-up: the region was not shed")
     west.stop()

@@ -40,6 +40,7 @@ def reassign_the_former_holder(f, scopes, hears_between=True):
     tablet.rows("INSERT INTO jobs VALUES (10, 1, 'work')")
     f.require(until(lambda: is_safe(tablet) and jobs(east, 1) == jobs(west, 1) == 2, 60), f"set-up: {waits(tablet)}")
     tablet.stop()
+    back_up(f, west)  # Or the scope would only be hidden.
     west.rows("SELECT siding.set_scopes('east', ARRAY['3'])")
     f.require(until(lambda: not jobs(east, 1), 60), "set-up: the region was not given up")
     west.stop()

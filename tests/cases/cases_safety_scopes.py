@@ -11,6 +11,7 @@ REMARKS = ["CREATE TABLE remarks (id int PRIMARY KEY, photo int NOT NULL REFEREN
 WORK = "SELECT p.id, region, note, md5(body) = md5(repeat('x', 50000)) FROM photos p LEFT JOIN remarks ON photo = p.id ORDER BY 1"
 AS_WRITTEN = [("1", "1", "", "t")]
 HELD = "SELECT name FROM siding.peers WHERE held_back"
+MOVE = "UPDATE photos SET region = 2, note = 'moved'"
 KEEPS = "keeps a hidden copy of scopes"
 
 
@@ -111,24 +112,9 @@ def depot_that_keeps_a_lost_scope_becomes_a_full_one(f):
     gets_the_scope_back(f, "set_all_scopes('north')")
 
 
-def move_the_row(f, office, north):
-    office.rows("UPDATE photos SET region = 2, note = 'moved'")
-    comes_to(f, "set-up", north, WORK, [])
-
-
 def is_held(f, office):
     comes_to(f, "held", office, HELD, [("north",)])
     f.expect("siding.release('north')" in str(errors(office)), f"says so: {errors(office)}")
-
-
-@case("held", "BUFFER-5")
-def old_scopes_depot_returns_a_row_whose_move_is_lost(f):
-    office, north = wipe_a_tablet(f, "regional")
-    move_the_row(f, office, north)
-    is_held(f, restore(f, office))
-    office.rows("SELECT siding.release('north')")
-    for depot in office, north:
-        has_the_work(f, depot)
 
 
 @case("held", "BUFFER-5")
@@ -137,10 +123,31 @@ def restored_depot_waits_for_the_half_of_a_move_that_an_absent_tablet_has(f):
     office, north = wipe_a_tablet(f, "regional")
     crew = f.add("crew", [office], (2,))
     f.sync(crew, north)
-    move_the_row(f, office, north)
+    office.rows(MOVE)
+    comes_to(f, "set-up", north, WORK, [])
     comes_to(f, "set-up", crew, "SELECT note FROM photos", [("moved",)])
     crew.stop()
     is_held(f, restore(f, office))
     crew.start()
     has_the_work(f, office, [("1", "2", "moved", "t")])
     f.expect(not office.rows("TABLE siding.conflicts"), "whole: something is listed")
+
+
+def returns_after_a_release(f, *statements):
+    office, north = wipe_a_tablet(f, "regional")
+    office.run(statements)
+    comes_to(f, "set-up", north, "SELECT id FROM remarks", [])
+    is_held(f, restore(f, office))
+    office.rows("SELECT siding.release('north')")
+    for depot in office, north:
+        has_the_work(f, depot)
+
+
+@case("held", "BUFFER-5")
+def old_scopes_depot_returns_a_row_whose_move_is_lost(f):
+    returns_after_a_release(f, MOVE)
+
+
+@case("held", "BUFFER-5")
+def old_scopes_depot_returns_a_child_whose_new_parent_is_lost(f):
+    returns_after_a_release(f, "INSERT INTO photos (id, region) VALUES (2, 2)", "UPDATE remarks SET photo = 2")
