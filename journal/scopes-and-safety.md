@@ -27,6 +27,7 @@ A hidden scope is still sent to any holder that lacks it, and the right to send 
 
 **Our wrong guess** was that the old scope's depots must be made to keep the row. They do already: a move [erases nothing](left-values.md). On 0.6.0, the restored head office names the held batch and the call that ends the wait.
 After `siding.release` both depots show the row as it was before the move, with its attachment, its child and that one's large value. Only the move is lost, which was never safe, and it is listed as `incomplete`.
+A child whose new parent was lost is shown on the head office and listed as `foreign_key`. It goes back to its old scope when that is dismissed.
 
 **The wait cannot go in general.** The move's new half may be on a tablet of the new scope that is offline, or nowhere. The restored depot has the same disk and the same held batch in both histories.
 In the first it must not show half of the transaction, and in the second it must, or wait for ever. Nor can it always show the row as it was, since the lost lane may have overwritten values in the old scope.
@@ -38,3 +39,10 @@ The same wait follows any lost transaction that wrote the row and another scope.
 - Let a depot release its own lost positions once every holder has synced. It would then show half a transaction with no operator's word.
 
 Whatever comes to void left values must wait until the move is safe. `any_node_is_lost_just_after_depots_and_rows_change_scopes` draws both acts.
+
+## Runs
+
+Of the seeds 2 to 17 of that case, all passed. 0.6.0 lost six rows in one of the seeds 2 to 11: the head office must be the victim, and have no later backup.
+
+Two older cases changed their result, because their depot now hid a scope that they needed it to drop. The expected failure of CORE-455 passed. In the other, placement gave the hidden scope back when
+its other holder stopped. Those cases, and others that are about a drop, now back the remaining holder up first.

@@ -129,6 +129,7 @@ def third_keeper_asks_for_a_deleted_photograph_by_its_old_name(f):
 def keepers_that_give_up_a_scope_hand_over_its_deleted_photographs(f):
     office, east, north = two_regional_keepers_sign(f)
     set_mode(office, "all")
+    back_up(f, office)  # Or the scope would only be hidden.
     office.run([f"SELECT siding.set_scopes('{name}', ARRAY['3'])" for name in ("east", "north")])
     f.expect(until(lambda: files(office), 60), "handed over: the head office has no file")
     east.kill()

@@ -94,6 +94,17 @@ def depots_that_lose_a_scope_at_once_do_not_count_on_each_other(f):
     has_the_work(f, restore(f, office))
 
 
+@case("loss", "BUFFER-4")
+def depot_keeps_a_lost_scope_for_a_head_office_of_the_previous_release(f):
+    f.adds_previous = True
+    office, north = wipe_a_tablet(f, "regional")
+    north.upgrade()
+    take_the_scope(f, office, north)
+    has_the_work(f, restore(f, office))
+    back_up(f, office)
+    f.expect(until(lambda: not files(north), 60), f"dropped: north still has {files(north)}")
+
+
 def gets_the_scope_back(f, call):
     office, north = wipe_a_tablet(f, "regional")
     take_the_scope(f, office, north)
@@ -133,21 +144,26 @@ def restored_depot_waits_for_the_half_of_a_move_that_an_absent_tablet_has(f):
     f.expect(not office.rows("TABLE siding.conflicts"), "whole: something is listed")
 
 
-def returns_after_a_release(f, *statements):
+def release_a_lost_move(f, *statements):
     office, north = wipe_a_tablet(f, "regional")
     office.run(statements)
     comes_to(f, "set-up", north, "SELECT id FROM remarks", [])
     is_held(f, restore(f, office))
     office.rows("SELECT siding.release('north')")
-    for depot in office, north:
-        has_the_work(f, depot)
+    has_the_work(f, office)
+    return office, north
 
 
 @case("held", "BUFFER-5")
 def old_scopes_depot_returns_a_row_whose_move_is_lost(f):
-    returns_after_a_release(f, MOVE)
+    _, north = release_a_lost_move(f, MOVE)
+    has_the_work(f, north)
 
 
 @case("held", "BUFFER-5")
 def old_scopes_depot_returns_a_child_whose_new_parent_is_lost(f):
-    returns_after_a_release(f, "INSERT INTO photos (id, region) VALUES (2, 2)", "UPDATE remarks SET photo = 2")
+    """No child leaves its scope for a row that it was not written under, so it is listed."""
+    office, north = release_a_lost_move(f, "INSERT INTO photos (id, region) VALUES (2, 2)", "UPDATE remarks SET photo = 2")
+    comes_to(f, "listed", office, "SELECT count(*) FROM siding.conflicts WHERE kind = 'foreign_key'", [("1",)])
+    office.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts WHERE kind = 'foreign_key'")
+    has_the_work(f, north)
