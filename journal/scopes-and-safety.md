@@ -21,7 +21,8 @@ A hidden scope is still sent to any holder that lacks it, and the right to send 
 - A takeover keeps a snapshot, and may now stand for a day. It moves to the newest one while the scopes' heads are the same.
 - The claim names no attachments. [Custody](custody-follows-the-file.md) already keeps those through a drop until they are safe.
 
-**Costs.** Where one holder remains, the space is freed only after its next backup, and hiding rewrites the rows once more. Until then the depot asks every 5 s.
+**Costs.** Where one holder remains, the space is freed only after its next backup, and hiding rewrites the rows once more. Until then the depot asks every 5 s,
+and its old rights do not lapse. Three tests of lapses showed that, and now record a backup first.
 
 ## A row changes scope
 

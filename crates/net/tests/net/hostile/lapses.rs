@@ -1,5 +1,6 @@
 //! Thieves who have a key that once had more scopes or rights than it has now.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use siding_members::{Caller, Refusal, Scopes};
@@ -37,6 +38,10 @@ fn demoted(waits: bool) -> Scene {
     depot.put(2, "4", "secret");
     let former = depot.depot("stolen").ready();
     change_schema(&former.store, "honest");
+    // It keeps its other scopes, and the right to deliver them, until they are safe without it.
+    let saved = depot.store.snapshot();
+    depot.network.note_backup(&saved, &HashSet::new()).unwrap();
+    drop(saved);
     depot
         .network
         .membership()
