@@ -15,5 +15,6 @@ When the winner was killed just after the two met, 99,999 values of 12.66 became
 If it stands, no node may have or be sent what it rounded off (ACCESS-3), so a copy in escrow as for a drop would be that leak. The fault destroys the only record that may exist.
 `value_stays_as_it_was_cast_if_the_only_full_depot_that_had_it_is_lost` shows it.
 
-**What is left, by reading.** A value over 32 kB that only the loser had is not put back if the winner's `USING` may mask it, since it would be sent whole.
-If the loser also gives a row its first scope and is then lost, the winner does not connect its own value with the row's new id.
+**Two gaps of that fix,** found by reading. A large original was written back unread, and so not at all if the winner might mask it. It now takes the same steps as a small one.
+And if the loser also gave a row its first scope, the winner's value was under another id than the rounded one. It is now shelved, and waits there for the merge that brings the new id.
+Only a value of the global scope follows an id, since any member can make one up.

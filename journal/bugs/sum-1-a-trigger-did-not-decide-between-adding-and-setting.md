@@ -12,4 +12,5 @@ could not serve, since it takes `coalesce(NEW.counted, OLD.qty)` for made of the
 
 **Tests.** `--case SUM-1`: 25 forms, and random chains of triggers against a model.
 
-**What is left, by reading.** An upsert does not look into its `BEFORE INSERT` triggers. If one reads the total by a query and puts the result in `NEW.qty`, `SET qty = excluded.qty` sets.
+**Upserts.** A `BEFORE INSERT` trigger can put a total in `excluded`, or replace one that the statement had put there. It has no own row, so nothing says whose total it has read.
+If the assignment takes such a changed value and does not read the row's column itself, the statement is refused.

@@ -35,7 +35,7 @@ TRIGGERS = [
 ]
 
 
-def expect_totals(f, trials):
+def expect_totals(f, trials, event="UPDATE", start="UPDATE @ SET "):
     """Each trial has a statement, the bodies of its table's triggers, and the outcome."""
     schema = ["CREATE FUNCTION less(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n - 5; END'"]
     for number, (_, bodies, _) in enumerate(trials):
@@ -44,15 +44,15 @@ def expect_totals(f, trials):
                           SELECT siding.set_merge('{table}', 'qty', 'sum_or_set'); INSERT INTO {table} (id, qty) VALUES (1, 100)""")
         for place, body in enumerate(bodies):
             schema.append(f"""CREATE FUNCTION {table}_{place}() RETURNS trigger LANGUAGE plpgsql AS $$DECLARE n int; r record; BEGIN {body.replace("@", table)}; RETURN NEW; END$$;
-                              CREATE TRIGGER t{place} BEFORE UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION {table}_{place}()""")
+                              CREATE TRIGGER t{place} BEFORE {event} ON {table} FOR EACH ROW EXECUTE FUNCTION {table}_{place}()""")
     depot, tablet = f.pair(*schema)
     pause(tablet)
-    states = [[node.state(f"UPDATE stock{number} SET {assignment}") for node in (depot, tablet)] for number, (assignment, _, _) in enumerate(trials)]
+    states = [[node.state((start + assignment).replace("@", f"stock{number}")) for node in (depot, tablet)] for number, (assignment, _, _) in enumerate(trials)]
     resume(tablet)
     f.sync()
     for number, (assignment, bodies, wanted) in enumerate(trials):
         found = states[number][0] or depot.one(f"SELECT qty FROM stock{number}")
-        f.expect(found == wanted, f"merged: SET {assignment} under {bodies} gives {found} and not {wanted}")
+        f.expect(found == wanted, f"merged: {start}{assignment} under {bodies} gives {found} and not {wanted}")
 
 
 @case("wrong", "SUM-1")
@@ -80,3 +80,22 @@ def random_chains_of_triggers_add_only_what_comes_from_the_total(f):
         total, adds = new
         trials.append((assignment, bodies, 2 * total - 100 if adds else total))
     expect_totals(f, trials)
+
+
+TOTAL = "(SELECT qty FROM @ WHERE id = NEW.id)"
+# What is proposed, the BEFORE INSERT trigger, the assignment, and the outcome.
+UPSERTS = [
+    ("5", f"NEW.qty := {TOTAL} - NEW.qty", "excluded.qty", "0A000"),
+    ("5", f"NEW.counted := {TOTAL}", "excluded.counted - 5", "0A000"),
+    ("qty - 5", "NEW.qty := 60", "excluded.qty", "0A000"),
+    ("5", "NEW.qty := NEW.qty * 12", "excluded.qty", 60),
+    ("5", f"NEW.counted := {TOTAL}", "excluded.qty", 5),
+    ("5", f"NEW.qty := {TOTAL} / 50", "@.qty - excluded.qty", 96),
+    ("qty - 5", "NEW.counted := 1", "excluded.qty", 90),
+]
+
+
+@case("wrong", "SUM-1")
+def upsert_is_refused_if_its_insert_trigger_hides_whether_it_adds(f):
+    upsert = "INSERT INTO @ (id, qty) SELECT id, {} FROM @ ON CONFLICT (id) DO UPDATE SET qty = {}"
+    expect_totals(f, [(upsert.format(proposed, assigned), [body], wanted) for proposed, body, assigned, wanted in UPSERTS], "INSERT", "")

@@ -1,5 +1,5 @@
 """A full depot that merges another's migration loses none of the values that the migration should have left."""
-from rig import case, listed, until
+from rig import case, errors, listed, until
 from steps_photos import FORGETFUL, files
 from steps_schema import kept
 from steps_sync import back_up, comes_to, founder, restore
@@ -125,8 +125,8 @@ def depots_and_a_tablet(f, rows, names=("winner", "loser")):
 
 
 def apart(f, on_loser, on_winner):
-    winner = founder(f, "CREATE TABLE gaps (id int PRIMARY KEY, mm numeric, doc text)", name="winner", flags=NO_HISTORY)
-    loser = f.add("loser", [winner], flags=NO_HISTORY)
+    winner = founder(f, "CREATE TABLE gaps (id int PRIMARY KEY, mm numeric, doc text)", name="winner", flags=FORGETFUL)
+    loser = f.add("loser", [winner], flags=FORGETFUL)
     f.settle()
     loser.cut()
     loser.run(["SELECT siding.take_schema()", *on_loser])
@@ -227,3 +227,52 @@ def originals_go_once_every_full_depot_has_the_cast(f):
     f.expect(not until(lambda: not files(depot), 6), "kept: the original went while a depot was away")
     second.start()
     f.expect(until(lambda: not files(depot) and second.sync(1) and not files(second), 90), f"freed: {files(depot)}, {files(second)}")
+
+
+@case("loss", "SLEEPER-3")
+def large_value_that_only_the_loser_had_gets_the_winners_mask(f):
+    doc = """'{"gap": 1, "gap": "' || repeat('x', 100000) || '"}'"""
+    on_loser = [f"INSERT INTO gaps VALUES (1, 0, {doc})", "ALTER TABLE gaps ALTER doc TYPE jsonb USING doc::jsonb"]
+    for node in apart(f, on_loser, "ALTER doc TYPE text USING md5(doc)"):
+        comes_to(f, "masked", node, f"SELECT doc = md5({doc}) FROM gaps", [("t",)], 30)
+        f.expect(until(lambda node=node: not files(node), 90), f"freed: {node.name} has {files(node)}")
+
+
+def lose_a_depot_that_casts_and_moves(f, hears_of_the_cast_first):
+    """The rows stay closed until the last tablet has answered. By then the winner is away."""
+    loser = founder(f, "CREATE TABLE gaps (id int PRIMARY KEY, region int NOT NULL, mm numeric)", "INSERT INTO gaps VALUES (1, 1, 12.66)", name="loser")
+    winner = f.add("winner", [loser])
+    early, last = [f.add(name, [loser, winner], (1,)) for name in ("early", "last")]
+    f.settle()
+    first_id = loser.rows("SELECT _row_id FROM gaps")
+    last.cut()
+    loser.rows("SELECT siding.set_scope_column('gaps', 'region')")
+    f.sync(winner, early)
+    winner.stop()
+    loser.rows(TO_INT)
+    comes_to(f, "set-up", early, "SELECT mm FROM gaps", [("13",)])
+    early.cut()
+    last.heal()
+    f.require(until(lambda: last.rows("SELECT _row_id FROM gaps") not in (first_id, []), 60), "set-up: the row has not moved")
+    loser.kill()
+    last.cut()
+    winner.start()
+    winner.run(["SET lock_timeout = 200", "SELECT siding.take_schema()", "ALTER TABLE gaps ALTER mm TYPE numeric(9, 3)"])
+    if hears_of_the_cast_first:
+        early.heal()
+        comes_to(f, "kept", early, "SELECT mm FROM gaps", [("12.660",)])
+        early.cut()
+    last.heal()
+    f.require(until(lambda: winner.rows("SELECT _row_id FROM gaps") not in (first_id, []), 60), f"set-up: the move has not come: {errors(winner)}")
+    for node in (winner, last):
+        comes_to(f, "kept", node, "SELECT mm FROM gaps", [("12.660",)], 30)
+
+
+@case("loss", "SLEEPER-3")
+def winners_value_follows_a_row_that_the_lost_loser_gave_its_first_scope(f):
+    lose_a_depot_that_casts_and_moves(f, False)
+
+
+@case("loss", "SLEEPER-3")
+def winners_value_follows_such_a_row_if_its_move_comes_after_the_cast(f):
+    lose_a_depot_that_casts_and_moves(f, True)

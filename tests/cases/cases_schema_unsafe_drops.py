@@ -1,9 +1,8 @@
 """A drop takes no node's copy of a value that is not yet safe."""
 import hashlib
-import os
 import random
 
-from rig import Skip, answer, case, listed, until
+from rig import answer, case, listed, until
 from steps_merges import absences, resume
 from steps_photos import ATTACH, FORGETFUL, SCOPE, TABLE, delivered, digest, files, take
 from steps_schema import kept
@@ -148,18 +147,12 @@ def random_drops_backups_and_restores_lose_no_value(f):
     f.expect(not (gone := [it for it in values if it not in shown]), f"visible-listed-or-kept: {gone} of {len(values)} are gone")
 
 
-def add_previous(f, name, depot, scopes=None):
-    if not (binary := os.environ.get("SIDING_PREVIOUS")):
-        raise Skip("SIDING_PREVIOUS does not name the previous release's program")
-    node = f.runs(f.add(name, [depot], scopes, start=False), binary).enrol()
-    f.settle()
-    return node
-
-
 @case("loss", "DROP-1")
 def nodes_of_the_previous_release_carry_the_copies_and_the_originals(f):
-    depot = founder(f, OLD, "CREATE TABLE gaps AS SELECT 12.66 AS mm")
-    tablet = add_previous(f, "tablet", depot, (1,))
+    f.adds_previous = True
+    depot, tablet = f.pair(OLD, "CREATE TABLE gaps AS SELECT 12.66 AS mm")
+    depot.upgrade()
+    f.settle()
     back_up(f, depot)
     tablet.rows(LARGE_ROW)
     f.sync()
@@ -167,7 +160,8 @@ def nodes_of_the_previous_release_carry_the_copies_and_the_originals(f):
     f.sync()
     restore(f, depot)
     comes_to(f, "kept", depot, *LARGE_NOTE)
-    second = add_previous(f, "second", depot)
+    second = f.add("second", [depot])
+    f.settle()
     depot.rows("ALTER TABLE gaps ALTER mm TYPE int")
     f.sync()
     comes_to(f, "shown", second, *LARGE_NOTE)

@@ -75,6 +75,11 @@ pub trait Host: Context {
         false
     }
 
+    /// Whether a row that a BEFORE INSERT trigger has returned to the running statement may be made of that total.
+    fn has_trigger_returned_total(&self, _column: Oid) -> bool {
+        false
+    }
+
     /// Whether a trigger's `WHEN` condition holds.
     fn trigger_condition_holds(&self, firing: Firing) -> Result<bool>;
 

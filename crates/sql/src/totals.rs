@@ -50,6 +50,8 @@ struct Statement {
     own_totals: Vec<(OwnTotal, Option<bool>)>,
     /// What each function that it has called has returned.
     results: BTreeMap<Oid, Columns>,
+    /// What the triggers that it has fired for other rows than updated ones have returned.
+    from_triggers: Columns,
     /// Set for an EXECUTE: its text, and what it has after USING.
     dynamic: Option<(Columns, Variables)>,
 }
@@ -245,12 +247,24 @@ impl Totals {
     ) -> (T, Vec<Option<bool>>) {
         let variables = self.trigger_rows(relation);
         let totals = Vec::from_iter(sums.iter().map(|it| OwnTotal::new(it, &variables)));
-        self.in_call(function, variables, || {
+        let mut returned = Columns::new();
+        let outcome = self.in_call(function, variables, || {
             self.0.borrow_mut().own_totals = totals;
             let outcome = run();
-            let totals = take(&mut self.0.borrow_mut().own_totals);
+            let call = &mut *self.0.borrow_mut();
+            returned.clone_from(&call.returned);
+            let totals = take(&mut call.own_totals);
             (outcome, totals.iter().map(OwnTotal::adds).collect())
-        })
+        });
+        if sums.is_empty() {
+            self.0.borrow_mut().statement.from_triggers.extend(returned);
+        }
+        outcome
+    }
+
+    /// [`siding_query::Host::has_trigger_returned_total`].
+    pub fn has_trigger_returned(&self, column: Oid) -> bool {
+        self.0.borrow().statement.from_triggers.contains(&column)
     }
 
     /// NEW and OLD of a trigger on `relation` that the running plan fires, in the first two slots.

@@ -43,6 +43,8 @@ pub struct WriteRows<'p> {
     overwritten: Overwritten,
     /// The indexes that ON CONFLICT watches.
     arbiters: Vec<siding_tables::Oid>,
+    /// The slots of `excluded` in which BEFORE triggers have changed the proposed row, if its table has a `sum_or_set`.
+    triggered: Vec<Slot>,
 }
 
 /// The row that an UPDATE or DELETE is about to change.
@@ -81,6 +83,7 @@ impl<'p> WriteRows<'p> {
             row: Vec::new(),
             overwritten: Overwritten::default(),
             arbiters: Vec::new(),
+            triggered: Vec::new(),
         }
     }
 
@@ -286,6 +289,13 @@ impl<'p> WriteRows<'p> {
                     if is_read == Some(true) && reads_any(value, |slot| slot == total) {
                         is_read = reads_total(value, total, plan, frame, run);
                     }
+                    // No plan shows what a trigger has made its value of.
+                    let is_triggered = |slot| self.triggered.contains(&slot);
+                    let is_by_trigger = is_read != Some(true)
+                        && (reads_any(value, is_triggered)
+                            || shared.iter().any(|(it, row)| {
+                                reads_any(value, |slot| slot == *it) && reads_any(row, is_triggered)
+                            }));
                     if let Some(reads_own) = is_read
                         && !adds_to(value, total, (shared, plan))
                     {
@@ -315,8 +325,12 @@ impl<'p> WriteRows<'p> {
                     }
                     let column = &table.columns[position];
                     let is_in_doubt = || match is_read {
-                        Some(true) => false,
-                        Some(false) => run.session().is_assigned_its_total(column.oid),
+                        Some(true) => is_by_trigger,
+                        Some(false) => {
+                            run.session().is_assigned_its_total(column.oid)
+                                || is_by_trigger
+                                    && run.session().has_trigger_returned_total(column.oid)
+                        }
                         None => true,
                     };
                     if column.merge == Some(MergePolicy::SumOrSet) && is_in_doubt() {
@@ -362,8 +376,22 @@ impl<'p> WriteRows<'p> {
             return Ok(writer.instead(run.session(), None, &mut self.row)?
                 && self.show_row(None, run, frame).map(|()| true)?);
         };
+        let has_sum = || {
+            table
+                .columns
+                .iter()
+                .any(|it| it.merge == Some(MergePolicy::SumOrSet))
+        };
+        let watched = self.write.on_conflict.as_ref();
+        let watched = watched.filter(|_| writer.has_before_triggers() && has_sum());
+        let proposed = watched.map(|it| (it.excluded, self.row.clone()));
         if !writer.before(run.session(), &mut self.row)? {
             return Ok(false);
+        }
+        if let Some((excluded, proposed)) = proposed {
+            let is_changed = |at: &usize| !proposed[*at].is_identical(&self.row[*at]);
+            let changed = (0..proposed.len()).filter(is_changed);
+            self.triggered = changed.map(|at| excluded + at).collect();
         }
         loop {
             if let Some(on_conflict) = &self.write.on_conflict

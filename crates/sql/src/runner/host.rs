@@ -238,6 +238,10 @@ impl Host for Runner {
         !is_stored && self.is_off_path_beside_a_namesake(name)
     }
 
+    fn has_trigger_returned_total(&self, column: Oid) -> bool {
+        self.session.totals.has_trigger_returned(column)
+    }
+
     fn is_assigned_its_total(&self, column: Oid) -> bool {
         self.session.totals.is_assigned_its_total(column)
     }

@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! a record, whose id is its shelf's      RECORD: an `Originals`, in postcard's format; an empty cell for each signature
-//! a row of the shelf                     the value in its own cell; VERSION: that cell's version
+//! a row of the shelf                     the value in its own cell; VERSION: that cell's version; `has_won`: see `awaits_new_id`
 //! ```
 
 use std::collections::BTreeMap;
@@ -18,12 +18,12 @@ use siding_store::{
 };
 use siding_values::{Result, cell};
 
-use crate::conflicts::removals::shelf::{KeptOrigin, KeptValues, Shelf};
+use crate::conflicts::removals::shelf::{KeptOrigin, KeptRow, KeptValues, Shelf};
 use crate::derive::catalog_of;
 use crate::errors::from_store;
 use crate::schema::catalog::identity::{COLUMN_CELLS, hash_within};
 use crate::schema::catalog::stored::to_bytes;
-use crate::schema::catalog::{Catalog, Column, Oid};
+use crate::schema::catalog::{Catalog, Column, Oid, Table};
 use crate::schema::type_history::{ConversionId, TypeHistory};
 
 pub(super) const TABLE: TableId = TableId(59);
@@ -74,14 +74,15 @@ impl<'a> CastColumn<'a> {
         retyped.filter_map(of_column).collect()
     }
 
-    /// What the original of a `rounded` cell belongs to, if a new cast is all that has changed it.
+    /// What the original of a `rounded` cell belongs to, if new or overruled casts are all that has changed it.
     pub fn originals_for(&self, rounded: &Cell, are_all: bool) -> Option<Originals> {
         let (named, _) = cell::split_conversion(&rounded.value);
-        let is_new = |id| self.known.find(id).is_none();
+        let history = &self.column.storage.history;
+        let is_unsettled = |id| self.known.find(id).is_none() || history.has_abandoned(id);
         Some(Originals {
             table: self.table,
             column: self.column.oid,
-            cast: self.column.storage.history.rounding_among(named, is_new)?,
+            cast: history.rounding_among(named, is_unsettled)?,
             are_all,
         })
     }
@@ -92,11 +93,11 @@ impl<'a> CastColumn<'a> {
 pub(super) struct Shelves(BTreeMap<(Oid, ConversionId), Shelf>);
 
 impl Shelves {
-    /// Keeps the `original` cell that the row `key` has in `stored`.
+    /// Keeps the `original` cell that the row `key` has in `stored`, and says whether it [`awaits_new_id`].
     pub fn add(
         &mut self,
         originals: Originals,
-        (key, original): (RowKey, &Cell),
+        (key, original, awaits_new_id): (RowKey, &Cell, bool),
         stored: &Snapshot,
         draft: &mut WriteSet,
     ) -> Result<()> {
@@ -115,7 +116,7 @@ impl Shelves {
             origin: KeptOrigin {
                 row: key,
                 scope: original.scope,
-                has_won: true,
+                has_won: !awaits_new_id,
                 author: None,
                 micros: 0,
             },
@@ -126,6 +127,11 @@ impl Shelves {
         };
         shelf.add(stored, (&kept, key), draft)
     }
+}
+
+/// Whether an original was saved for a merge that gives its row a new id. Until that has been written, there is nothing to put it back in.
+pub(super) fn awaits_new_id(kept: &KeptRow) -> bool {
+    !kept.origin.has_won
 }
 
 /// A client's commit's part in it.
@@ -166,7 +172,7 @@ impl<'a> CastsOfCommit<'a> {
             if let Some(originals) = rounded.and_then(|it| column.originals_for(it, true))
                 && let Some(original) = seen.cell(id).filter(|it| !it.erased)
             {
-                (self.shelves).add(originals, (key, original), stored, draft)?;
+                (self.shelves).add(originals, (key, original, false), stored, draft)?;
             }
         }
         Ok(())
@@ -203,9 +209,12 @@ impl Record {
     }
 
     /// `None` if it has been dropped.
-    pub fn column<'a>(&self, catalog: &'a Catalog) -> Option<&'a Column> {
+    pub fn column<'a>(&self, catalog: &'a Catalog) -> Option<(&'a Table, &'a Column)> {
         let table = catalog.table(self.originals.table)?;
-        Some(&table.columns[table.position_of(self.originals.column)?])
+        Some((
+            table,
+            &table.columns[table.position_of(self.originals.column)?],
+        ))
     }
 
     /// With its shelf's rows.
@@ -238,7 +247,7 @@ fn cell_of(signer: NodeId) -> ColumnId {
 pub(super) fn let_go(store: &Store, stored: &Snapshot, others: &[NodeId]) -> Result<()> {
     for record in Record::all_in(stored)? {
         let (column, cast) = (record.column(catalog_of(stored)), record.originals.cast);
-        let history = column.map(|it| &it.storage.history);
+        let history = column.map(|(_, it)| &it.storage.history);
         // The merge that brings an unknown cast has yet to be written.
         if history.is_some_and(|it| it.find(cast).is_none() || it.has_abandoned(cast)) {
             continue;

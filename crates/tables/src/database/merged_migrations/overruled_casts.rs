@@ -7,18 +7,22 @@
 //! No full depot replaces an original before it has saved it. One that casts, or merges a cast, has it on a shelf (`originals.rs`).
 //! One that is on the winning side already writes its own value again, so that it beats the rounded one.
 
+use std::sync::Arc;
+
 use siding_store::{
-    BlobRef, Cell, Document, Preview, RowKey, ScopeId, Snapshot, Store, TableId, WriteSet,
+    BlobRef, Cell, Document, Preview, RowKey, STEPS_SEARCHED, ScopeId, Snapshot, Store, TableId,
+    WriteSet,
 };
 use siding_values::{Result, cell};
 
 use super::originals::{self, CastColumn, Originals, Record, Shelves, VERSION};
-use crate::conflicts::removals::shelf::{KeptRow, copy_file};
+use crate::conflicts::removals::shelf::{KeptOrigin, KeptRow, copy_file};
 use crate::derive::catalog_of;
 use crate::errors::from_store;
 use crate::interrupt::Interrupt;
-use crate::schema::catalog::{Catalog, Column};
+use crate::schema::catalog::{Catalog, Column, Table};
 use crate::schema::conversions::converted_cell;
+use crate::schema::large::HeldBlob;
 
 /// Saves the values of `stored` that `preview` is about to round. It brings the schema `after`.
 pub(super) fn save_own_values(
@@ -52,14 +56,18 @@ pub(super) fn save_own_values(
             if !is_refused && lacking.is_none() {
                 continue;
             }
-            let row = stored.document(key).map_err(from_store)?;
-            // The winner's own conversion can have the same version.
-            let is_source = |own: &&Cell| rounded.version.sources().any(|it| it == own.version);
-            let own = row.cell(id).filter(is_source);
-            let Some(own) = own.filter(|it| !it.erased && row.is_visible()) else {
+            let Some((own_key, row)) = own_row(stored, key).map_err(from_store)? else {
                 continue;
             };
-            if is_refused && !is_overruled(column, own) {
+            // The winner's own conversion can have the same version. A row's new id has nothing that was written to its old one since.
+            let is_same_write = |own: &&Cell| {
+                rounded.version.sources().any(|it| it == own.version)
+                    || own_key != key && own.version.sources().any(|it| it == rounded.version)
+            };
+            let Some(own) = row.cell(id).filter(is_same_write).filter(|it| !it.erased) else {
+                continue;
+            };
+            if is_refused && own_key == key && !is_overruled(column, own) {
                 // It also beats what the loser puts back, which the winner's changes may have had reason to alter.
                 let version = rounded.version.converted().converted();
                 let again = Document::from_cells(vec![Cell {
@@ -67,13 +75,42 @@ pub(super) fn save_own_values(
                     ..own.clone()
                 }]);
                 draft.adopt(key, again).map_err(from_store)?;
-            } else if let Some(mut originals) = lacking {
+            } else if let Some(mut originals) = lacking.filter(|_| own.value != rounded.value) {
                 originals.are_all = false;
-                shelves.add(originals, (key, own), stored, &mut draft)?;
+                let own = Cell {
+                    version: own.version.min(rounded.version),
+                    ..own.clone()
+                };
+                let awaits_new_id = own_key != key;
+                shelves.add(
+                    originals,
+                    (own_key, &own, awaits_new_id),
+                    stored,
+                    &mut draft,
+                )?;
             }
         }
     }
     store.commit(draft).map(drop).map_err(from_store)
+}
+
+/// The visible row that `stored` has for `key`. If that is getting its first scope, it is still under its old id.
+fn own_row(stored: &Snapshot, key: RowKey) -> siding_store::Result<Option<(RowKey, Document)>> {
+    let row = stored.document(key)?;
+    if !row.is_empty() {
+        return Ok(row.is_visible().then_some((key, row)));
+    }
+    for steps in 0..STEPS_SEARCHED {
+        let ids = key.row.range_after(steps.wrapping_neg());
+        for found in stored.rows_in(key.table, ids).documents() {
+            let (old_key, row) = found?;
+            // Any member can make up such an id, so only values that every node has had may follow one.
+            if row.scope() == Some(ScopeId::GLOBAL) {
+                return Ok(Some((old_key, row)));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// Gives the rows that such a cast has rounded their shelved originals, and deletes those.
@@ -81,39 +118,50 @@ pub(super) fn put_back_originals(store: &Store, interrupt: &Interrupt) -> Result
     let stored = store.snapshot();
     let mut overruled = Vec::new();
     for record in Record::all_in(&stored)? {
-        if let Some(column) = record.column(catalog_of(&stored))
+        if let Some((table, column)) = record.column(catalog_of(&stored))
             && let history = &column.storage.history
             && history.has_abandoned(record.originals.cast)
         {
             let rank = history.find(record.originals.cast).map(|it| it.rank);
-            overruled.push((rank, column, record));
+            overruled.push((rank, table, column, record));
         }
     }
     // What a later cast has kept, an earlier one may have rounded.
     overruled.sort_by_key(|(rank, ..)| *rank);
-    for (_, column, record) in overruled {
+    for (_, table, column, record) in overruled {
         let now = store.snapshot();
         let mut draft = store.draft(&now);
         draft.skip_gate();
+        let mut is_done = true;
         for kept in record.shelf.rows(&stored, None) {
             interrupt.check()?;
-            put_back(column, &kept?, &now, &mut draft)?;
+            is_done &= put_back((table, column), &kept?, &now, &mut draft)?;
         }
         store.commit(draft).map_err(from_store)?;
-        record.delete(store, &stored).map_err(from_store)?;
+        if is_done {
+            record.delete(store, &stored).map_err(from_store)?;
+        }
     }
     Ok(())
 }
 
-/// Does nothing unless overruled casts are all that has changed the value since it was `kept`.
-fn put_back(column: &Column, kept: &KeptRow, now: &Snapshot, draft: &mut WriteSet) -> Result<()> {
+/// Does nothing unless overruled casts are all that has changed the value since it was `kept`. False if it is too early for that.
+fn put_back(
+    (table, column): (&Table, &Column),
+    kept: &KeptRow,
+    now: &Snapshot,
+    draft: &mut WriteSet,
+) -> Result<bool> {
     let original = kept.values().find(|it| it.column != VERSION);
     let version = kept.values().find(|it| it.column == VERSION);
     let (Some(original), Some(version), Some(ScopeId::DEPOTS)) = (original, version, kept.scope())
     else {
-        return Ok(());
+        return Ok(true);
     };
-    let (key, row) = present_row(now, kept.origin.row).map_err(from_store)?;
+    let (key, row) = present_row(now, &kept.origin).map_err(from_store)?;
+    if originals::awaits_new_id(kept) && key == kept.origin.row && row.is_visible() {
+        return Ok(false);
+    }
     let id = original.column;
     let is_rounded_original = |cell: &Cell| {
         let mut sources = cell.version.sources();
@@ -121,35 +169,55 @@ fn put_back(column: &Column, kept: &KeptRow, now: &Snapshot, draft: &mut WriteSe
     };
     let is_due = row.cell(id).is_some_and(is_rounded_original) && !column.has_been_sum();
     let Some(scope) = row.scope().filter(|_| is_due && row.is_visible()) else {
-        return Ok(());
+        return Ok(true);
     };
-    let mut value = original.value.to_vec();
-    if let Some(reference) = BlobRef::decode(&value) {
-        let may_be_masked = (column.storage.history).may_mask(cell::split_conversion(&value).0);
-        if may_be_masked || !copy_file(now, reference.id(kept.key()), key, draft)? {
-            return Ok(());
-        }
-    } else if id == column.storage.cell
-        && let Ok(as_won) = column.try_read(&value)
+    let Some(whole) = with_bytes(now, kept.key(), &original.value)? else {
+        return Ok(false);
+    };
+    let (mut value, mut held) = (Vec::new(), Vec::new());
+    if id == column.storage.cell
+        && let Ok(as_won) = column.try_read(&whole)
     {
-        // The winning changes may round or mask it in their turn. What they cannot convert is listed, as a late write is.
-        value.clear();
-        column.encode(&as_won, &mut value);
+        // The winning changes may round or mask it in their turn.
+        column.store(table, &as_won, &mut value, &mut held)?;
+        if let Some(HeldBlob::Staged(staged)) = held.first().map(Arc::as_ref) {
+            draft.put_blob(key, staged).map_err(from_store)?;
+        }
+    } else {
+        // What they cannot convert is listed, as a late write is.
+        value = original.value.to_vec();
+        if let Some(reference) = BlobRef::decode(&value) {
+            copy_file(now, reference.id(kept.key()), key, draft)?;
+        }
     }
     let cells = Vec::from_iter(converted_cell(&row, id, (scope, id), &value));
     let adopted = draft.adopt(key, Document::from_cells(cells));
-    adopted.map_err(from_store)
+    adopted.map(|()| true).map_err(from_store)
 }
 
-/// The row may have got its first scope, and with it a new id.
-fn present_row(now: &Snapshot, key: RowKey) -> siding_store::Result<(RowKey, Document)> {
-    let row = now.document(key)?;
+/// A `cell` of the row `owner` as it would be if no value were large. `None` if its file is not here.
+fn with_bytes(now: &Snapshot, owner: RowKey, cell: &[u8]) -> Result<Option<Vec<u8>>> {
+    let Some(reference) = BlobRef::decode(cell) else {
+        return Ok(Some(cell.to_vec()));
+    };
+    let mut start = Vec::new();
+    cell::write_conversion(cell::split_conversion(cell).0, &mut start);
+    // A reference ends with its value's tag.
+    start.extend(cell.last());
+    let bytes = now.blob_store().read_local(&reference.id(owner));
+    Ok(bytes.map_err(from_store)?.map(|it| [start, it].concat()))
+}
+
+/// A row that every node had may have got its first scope, and with it a new id.
+fn present_row(now: &Snapshot, origin: &KeptOrigin) -> siding_store::Result<(RowKey, Document)> {
+    let row = now.document(origin.row)?;
     if !row.is_visible()
-        && let Some(successor) = now.visible_successor(key)?
+        && origin.scope == ScopeId::GLOBAL
+        && let Some(successor) = now.visible_successor(origin.row)?
     {
         return Ok((successor, now.document(successor)?));
     }
-    Ok((key, row))
+    Ok((origin.row, row))
 }
 
 /// Whether a cell has been through abandoned conversions, which can have lost a part of its value by their casts and in no other way.
