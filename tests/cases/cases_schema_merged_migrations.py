@@ -246,7 +246,7 @@ def lose_a_depot_that_casts_and_moves(f, hears_of_the_cast_first):
     f.settle()
     first_id = loser.rows("SELECT _row_id FROM gaps")
     last.cut()
-    loser.rows("SELECT siding.set_scope_column('gaps', 'region')")
+    loser.rows("SELECT siding.set_scope_column('gaps', 'region', freeze => true)")
     f.sync(winner, early)
     winner.stop()
     loser.rows(TO_INT)
