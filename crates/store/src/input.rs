@@ -13,5 +13,4 @@ pub(crate) mod row_ids;
 pub(crate) mod successors;
 pub(crate) mod terms;
 pub(crate) mod undecided;
-pub(crate) mod unmarked;
 pub(crate) mod write_set;

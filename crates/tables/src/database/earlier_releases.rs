@@ -12,9 +12,8 @@ use siding_store::{
 use siding_values::Result;
 
 use super::transaction::masked_values;
-use crate::derive::closing;
+use crate::derive::{closing, early_objects};
 use crate::errors::from_store;
-use crate::ownership::records::has_link_of;
 use crate::portions::Portions;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Oid, Table, stored};
@@ -111,13 +110,10 @@ impl Mending {
 }
 
 impl Snapshot {
-    /// Whether a release before 0.4.0 created the object. Since then, each writer of definitions leaves a link.
+    /// Whether a release before 0.4.0 created the object.
     pub(crate) fn was_created_before_links(&self, oid: Oid) -> Result<bool> {
-        let definition = self.stored.document(stored::key(oid)).map_err(from_store)?;
-        match definition.cell(stored::KIND) {
-            Some(creation) => Ok(!has_link_of(&self.stored, creation.version.author)?),
-            None => Ok(false),
-        }
+        let early = early_objects::among(&self.stored, [oid]).map_err(from_store)?;
+        Ok(!early.is_empty())
     }
 
     /// Whether the body of `function` has been replaced, by another writer than the one that created `user`.

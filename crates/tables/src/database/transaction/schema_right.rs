@@ -132,7 +132,8 @@ impl Transaction {
         else {
             return Ok(false);
         };
-        crate::ownership::records::has_link_of(&stored, writer).map(|it| !it)
+        let linked = crate::derive::early_objects::writers_with_links(&stored);
+        Ok(!linked.map_err(crate::errors::from_store)?.contains(&writer))
     }
 
     /// Has the check's commit list these in `siding.conflicts`.
