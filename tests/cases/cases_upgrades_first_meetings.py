@@ -180,18 +180,18 @@ def value_that_0_3_0_wrote_is_listed_by_the_mate_of_a_destroyed_tablet(f):
 
 @by_hand(NEEDS_0_3)
 @case("held", "LEFT-4")
-def value_of_0_3_0_that_was_made_private_does_not_come_back(f):
-    """The tablet has not heard of that, and announces the value again."""
+def value_that_0_3_0_has_withdrawn_does_not_come_back_to_the_global_scope(f):
+    """The tablet has not heard that the table has scopes, and announces the value again."""
     depot = old_depot(f)
-    depot.run([*DEFECTS[:2], "CREATE TABLE pay (note text)", "INSERT INTO pay VALUES ('new')", f"UPDATE pay SET note = '{SECRET}'"])
+    depot.run([DEFECTS[0], "INSERT INTO defects VALUES (2, 2, 'new')", f"UPDATE defects SET note = '{SECRET}'"])
     tablet = old_node(f, "tablet", [depot], (1,))
     f.settle()
     tablet.cut()
+    depot.rows(DEFECTS[1])
     upgrade(f)
-    depot.rows("SELECT siding.set_replication('pay', 'depots')")
     tablet.heal()
     f.settle()
-    f.require(until(lambda: not tablet.rows("TABLE pay"), 60), "set-up: the row has not left")
-    f.settle()
-    f.expect((found := (depot.rows("TABLE pay"), depot.rows(LOST), listed(depot))) == ([(SECRET,)], [], []), f"unchanged: {found}")
+    f.require(until(lambda: not tablet.rows("TABLE defects"), 60), "set-up: the row has not left")
+    found = depot.one("SELECT note FROM defects"), depot.rows(LOST), listed(depot)
+    f.expect(found == (SECRET, [], []), f"unchanged: {found}")
     expect_not_in_folder(f, depot, f.add("newcomer", [depot], (1,)))
