@@ -81,7 +81,7 @@ def revoke_and_drop_reach_open_sessions_and_prepared_statements(f):
         f.settle()
         expect_states(f, "revoked", ann, dict.fromkeys(reads, "42501"))
         expect_states(f, "revoked in a transaction", in_block, {"EXECUTE p": "42501", "ROLLBACK": None})
-        expect_states(f, "no member", as_chief, {"DELETE FROM jobs WHERE false": "42501"})
+        expect_states(f, "no member", as_chief, {"DELETE FROM public.jobs WHERE false": "42501"})
         depot.run(["GRANT SELECT ON jobs TO ann", *POLICY])
         f.settle()
         f.expect((rows := ann.execute("EXECUTE p").fetchall()) == [("mine",)], f"policy: a prepared statement gave {rows}")
@@ -197,6 +197,38 @@ def nothing_shows_a_row_that_a_policy_hides(f):
             f.expect(len(rows := list(copy.rows())) == 1, f"hidden: COPY gave {rows}")
         plan = str(ann.execute("EXPLAIN ANALYZE SELECT * FROM jobs WHERE note LIKE 's%'").fetchall())
         f.expect("rows=" not in plan and "Removed" not in plan, f"hidden: the plan counts rows: {plan}")
+
+
+@case("held")
+def refresh_leaves_nothing_of_the_owners_in_a_superusers_session(f):
+    """A deferred trigger, a setting or a held cursor would act with the superuser's rights."""
+    depot = f.add("depot")
+    depot.run([*JOBS, *ANN, "GRANT CREATE ON SCHEMA public TO ann"])
+    define = "CREATE OR REPLACE FUNCTION act() RETURNS int SET timezone = 'Asia/Tokyo' LANGUAGE plpgsql AS $$ BEGIN %s; RETURN 1; END $$"
+    with log_in(depot, "ann", "ann") as ann:
+        ann.execute(f"""CREATE TABLE bait (a int); CREATE FUNCTION later() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+            CREATE CONSTRAINT TRIGGER later AFTER INSERT ON bait INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION later();
+            {define % "NULL"}; CREATE MATERIALIZED VIEW m AS SELECT act()""")
+        f.expect((state := depot.state("REFRESH MATERIALIZED VIEW m")) is None, f"honest: it gave {state}")
+        for body in ["INSERT INTO bait VALUES (1)", "SET search_path = pg_temp, public", "CREATE TEMP TABLE jobs ()", "EXECUTE 'PREPARE p AS SELECT 1'",
+                     "EXECUTE 'DECLARE c CURSOR WITH HOLD FOR SELECT 1'"]:
+            ann.execute(define % body)
+            f.expect((state := depot.state("REFRESH MATERIALIZED VIEW m")) == "42501", f"refused: {body} gave {state}")
+
+
+@case("held")
+def no_way_round_a_missing_privilege(f):
+    """Not by a drop, a MERGE that does nothing, or a superuser's member on tablets."""
+    depot = f.add("depot")
+    depot.run([*JOBS, *ANN, "CREATE SCHEMA hr", "CREATE TABLE hr.pay AS SELECT 'secret' AS note", "GRANT SELECT ON hr.pay TO PUBLIC", "CREATE TABLE pay (a int)",
+               "CREATE ROLE boss SUPERUSER", "CREATE ROLE crew", "CREATE USER chief IN ROLE boss", "GRANT crew TO ann", ON_TABLETS])
+    depot.run(["UPDATE hr.pay SET note = 'secret too'"])
+    depot.run(["DROP TABLE hr.pay"])
+    with log_in(depot, "ann", "ann") as ann:
+        f.expect("secret too" not in str(ann.execute("TABLE siding.history").fetchall()), "dropped: the history shows its rows")
+        expect_states(f, "merge", ann, {"MERGE INTO pay USING (SELECT) s ON true WHEN MATCHED THEN DO NOTHING": "42501"})
+    for sql in ["SELECT siding.allow_on_tablets('chief')", "GRANT boss TO crew", "ALTER ROLE crew SUPERUSER"]:
+        f.expect((state := depot.state(sql)) == "22023", f"tablets: {sql} gave {state}")
 
 
 CARRIED = [

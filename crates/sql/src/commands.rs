@@ -34,6 +34,18 @@ fn counts_as_query(statement: &Statement) -> bool {
     )
 }
 
+fn changes_the_session(statement: &Statement) -> bool {
+    match statement {
+        Statement::Declare(cursor) => cursor.hold,
+        Statement::Prepare { .. }
+        | Statement::Deallocate(_)
+        | Statement::Discard(_)
+        | Statement::Listen(_)
+        | Statement::Unlisten(_) => true,
+        _ => false,
+    }
+}
+
 impl Runner {
     /// Runs a statement, or for a query or a write only starts it.
     pub fn execute(&self, statement: &Statement, inputs: Inputs) -> Result<Results> {
@@ -49,6 +61,9 @@ impl Runner {
     }
 
     fn dispatch(&self, statement: &Statement, inputs: Inputs) -> Result<Results> {
+        if self.is_confined.get() && changes_the_session(statement) {
+            self.check_unconfined("change the session")?;
+        }
         match statement {
             Statement::Data(statement) => self.start(statement, inputs),
             Statement::Definition(definition) => self.define(definition, inputs).map(Results::done),

@@ -98,6 +98,12 @@ pub fn undefined_role(name: &str) -> Error {
     error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")
 }
 
+/// By `SET ROLE`, if it is none itself.
+pub fn can_become_superuser(rights: &Rights, role: RoleId) -> bool {
+    let mut roles = rights.roles_of(role, false).into_iter();
+    roles.any(|it| rights.has(it, Attribute::Superuser))
+}
+
 /// The error for what an upgraded fleet cannot do yet.
 pub fn needs_feature(what: &str) -> Error {
     let error = error!(
@@ -156,7 +162,7 @@ impl Runner {
         let may_state = || rights.is_enabled() && self.transaction.require_full_depot().is_ok();
         if is_so && (rights.has_settled(&fact) || Layer::of(&fact) == Layer::Fleet && !may_state())
         {
-            if Layer::of(&fact) == Layer::Fleet {
+            if Layer::of(&fact) == Layer::Fleet && may_state() {
                 self.transaction.note_schema_attempt();
             }
             return Ok(());
@@ -213,6 +219,33 @@ impl Runner {
             owner: Some(owner),
         };
         self.as_definer(definer, work)
+    }
+
+    /// The same for code that its caller has not chosen to trust. It may leave nothing in the session that would act with the caller's rights.
+    pub fn confined_to<T>(&self, owner: RoleId, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        if owner == ADMINISTRATOR || owner == self.authority().role {
+            return self.as_owner(owner, work);
+        }
+        let (values, lasting) = (self.values(), self.lasting_values());
+        let was_confined = self.is_confined.replace(true);
+        let outcome = self.as_owner(owner, work).and_then(|it| {
+            if !values.agree_with(&self.values()) || !lasting.agree_with(&self.lasting_values()) {
+                self.check_unconfined("change a setting")?;
+            }
+            Ok(it)
+        });
+        self.is_confined.set(was_confined);
+        outcome
+    }
+
+    pub fn check_unconfined(&self, action: &str) -> Result<()> {
+        match self.is_confined.get() {
+            true => Err(error!(
+                INSUFFICIENT_PRIVILEGE,
+                "cannot {action} within security-restricted operation"
+            )),
+            false => Ok(()),
+        }
     }
 
     pub fn as_definer<T>(&self, mut definer: Definer, work: impl FnOnce() -> T) -> T {

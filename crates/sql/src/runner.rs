@@ -56,6 +56,8 @@ pub struct Runner {
     pub in_stable_function: Cell<bool>,
     /// Whether something is running that its transaction must outlast: a function, a trigger or a block with handlers.
     pub is_atomic: Cell<bool>,
+    /// Whether another role's code is running [confined](Self::confined_to).
+    pub is_confined: Cell<bool>,
     /// Whether code is running that someone other than the session's login [may have written](crate::authors).
     pub runs_foreign_code: Cell<bool>,
     pub citext_mode: RefCell<crate::ddl::CitextMode>,
@@ -125,6 +127,7 @@ impl Runner {
             current_snapshot: RefCell::new(None),
             in_stable_function: Cell::new(false),
             is_atomic: Cell::new(false),
+            is_confined: Cell::new(false),
             // With no client, all that runs is the schema's.
             citext_mode: RefCell::default(),
             runs_foreign_code: Cell::new(session.activity.process_id == 0),

@@ -167,6 +167,11 @@ impl Values {
         }
     }
 
+    pub fn agree_with(&self, other: &Self) -> bool {
+        let mut names = self.texts.keys().chain(other.texts.keys());
+        names.all(|it| self.get(it).unwrap_or_default() == other.get(it).unwrap_or_default())
+    }
+
     /// Whether a setting has been set since an earlier version, if only to the value that it had.
     pub fn was_set_since(&self, earlier: &Self, name: &str) -> bool {
         let lower = name.to_ascii_lowercase();

@@ -301,6 +301,12 @@ impl Binder<'_> {
             returning.push((slot, value));
         }
         let updates = on_conflict.iter().flat_map(|it| &it.update);
+        if command == Command::Merge && clauses.iter().any(|it| it.action.event().is_none()) {
+            // DO NOTHING tells which rows match.
+            for layer in &target.layers {
+                self.needs_of(layer.entry).reads.get_or_insert_default();
+            }
+        }
         let is_read = self.complete_needs(&target, clauses.iter().chain(updates));
         let entry = target.layers[0].entry;
         let checked = target

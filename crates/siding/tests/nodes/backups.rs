@@ -185,8 +185,8 @@ fn a_seeded_tablet_has_only_its_scopes_and_nothing_of_the_depots_own_and_fetches
     let fleet = fleet();
     let depot = found(&fleet, SCOPED_SCHEMA);
     depot.run("CREATE USER clerk PASSWORD 'pencil'");
-    let verifier = depot
-        .value("SELECT right(rolpassword, 40) FROM pg_authid WHERE rolname = 'clerk'");
+    let verifier =
+        depot.value("SELECT right(rolpassword, 40) FROM pg_authid WHERE rolname = 'clerk'");
     fill(&depot);
     let file = fleet.folder().join("seed");
     succeeds(

@@ -258,6 +258,9 @@ impl Runner {
 
     /// With 0, in the database.
     pub fn check_may_create_in(&self, schema: Oid) -> Result<()> {
+        if schema == TEMPORARY_SCHEMA {
+            self.check_unconfined("create a temporary object")?;
+        }
         let (object, kind, privilege) = match schema {
             0 => (DATABASE, Kind::Database, Privilege::Create),
             TEMPORARY_SCHEMA => (DATABASE, Kind::Database, Privilege::Temporary),

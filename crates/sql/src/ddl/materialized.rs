@@ -153,7 +153,7 @@ impl Runner {
     fn populate(&self, view: Oid) -> Result<()> {
         let load = || self.foreign_if(true, || self.load_from_query(view));
         match self.rights().stated_owner(view) {
-            Some(owner) => self.as_owner(owner, load),
+            Some(owner) => self.confined_to(owner, load),
             None => load(),
         }
     }

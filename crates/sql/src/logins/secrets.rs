@@ -52,7 +52,7 @@ impl Secret {
 pub fn may_log_in_on_tablets(rights: &Rights, role: RoleId) -> bool {
     rights.has(role, Attribute::OnTablets)
         && rights.has(role, Attribute::Login)
-        && !rights.has(role, Attribute::Superuser)
+        && !crate::roles::can_become_superuser(rights, role)
 }
 
 /// The published verifier of a role's present password.

@@ -229,6 +229,7 @@ impl Runner {
         if !is_tested && !self.condition_holds(trigger, row_type, &rows)? {
             return Ok(firing.new.or(firing.old).map(<[Value]>::to_vec));
         } else if self.is_deferred(trigger) {
+            self.check_unconfined("fire deferred trigger")?;
             let (trigger, row_type) = (Arc::clone(trigger), row_type.clone());
             let postponed = Rc::new(Postponed {
                 trigger,

@@ -128,8 +128,10 @@ impl Authority {
     /// How much of a table it could read with `SELECT *`.
     pub fn sight_of(&self, table: Oid, catalog: &Catalog) -> FeedSight {
         let is_hidden = |it: &Arc<siding_tables::Table>| !self.may_use_schema(it.schema, catalog);
+        // Nothing tells who could use the schema of a dropped table.
+        let knows_dropped = self.is_unbound || self.owns(table) || self.inherits(READ_ALL_DATA);
         if !self.holds(table, Kind::Table, Privilege::Select)
-            || catalog.table(table).is_some_and(is_hidden)
+            || catalog.table(table).map_or(!knows_dropped, is_hidden)
         {
             FeedSight::Nothing
         } else if self.is_subject_to_policies(table) {

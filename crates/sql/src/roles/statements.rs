@@ -142,8 +142,8 @@ impl Runner {
             self.check_superuser("change that attribute")?;
         }
         self.check_own_code("change roles")?;
-        if options.superuser == Some(true) && self.rights().has(role, Attribute::OnTablets) {
-            return Err(superuser_on_tablets());
+        if options.superuser == Some(true) {
+            self.check_off_tablets(role)?;
         }
         for (attribute, given) in attributes(options) {
             if let Some(has) = given {
@@ -303,6 +303,9 @@ impl Runner {
                 "role \"{name}\" is a member of role \"{member_name}\""
             );
         }
+        if super::can_become_superuser(&self.rights(), group) {
+            self.check_off_tablets(member)?;
+        }
         let old = self.membership(member, group);
         let new = old.max(if admin_option {
             Hold::ToPassOn
@@ -353,7 +356,7 @@ impl Runner {
         let role = rights
             .role_named(name)
             .ok_or_else(|| undefined_role(name))?;
-        if is_allowed && rights.has(role, Attribute::Superuser) {
+        if is_allowed && super::can_become_superuser(&rights, role) {
             return Err(superuser_on_tablets());
         } else if !is_fleets_role(role) {
             let error = error!(
@@ -363,6 +366,17 @@ impl Runner {
             return Err(error.with_hint("Drop it, and create it again on a full depot."));
         }
         self.set_attribute(role, Attribute::OnTablets, is_allowed)
+    }
+
+    /// Fails if `role` or one of its members is allowed on tablets.
+    fn check_off_tablets(&self, role: RoleId) -> Result<()> {
+        let rights = self.rights();
+        let is_there =
+            |it| rights.has(it, Attribute::OnTablets) && rights.roles_of(it, false).contains(&role);
+        if rights.roles().any(|it| is_there(it.0)) {
+            return Err(superuser_on_tablets());
+        }
+        Ok(())
     }
 
     /// Fails unless the current role may `SET ROLE` to `role`.
@@ -379,7 +393,7 @@ impl Runner {
 fn superuser_on_tablets() -> Error {
     let error = error!(
         INVALID_PARAMETER_VALUE,
-        "a superuser cannot be allowed on tablets"
+        "a superuser, or a member of one, cannot be allowed on tablets"
     );
     error
         .with_hint("Whoever steals a tablet could guess its password there, and use it on a depot.")
