@@ -141,6 +141,8 @@ def compare(f, changes, start=()):
         for _ in range(6):
             for _ in range(50):
                 role, sql = rng.choice([None, None, None, "boss", *ROLES]), rng.choice(changes)(rng)
+                # PostgreSQL lets anybody give these to the owner that they have.
+                role = None if sql.startswith(("ALTER FUNCTION", "ALTER SCHEMA")) else role
                 if not isinstance(alike(outcome, office, role, sql), str):
                     done.append((role, sql))
                 for _ in range(4):

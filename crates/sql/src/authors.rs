@@ -70,7 +70,9 @@ impl Runner {
             return Ok(true);
         }
         let author = self.transaction.local(&key)?;
-        let login = &self.session.activity.user;
+        // With an owner's rights, the login's code is another's.
+        let lender = self.lender();
+        let login = lender.as_deref().unwrap_or(&self.session.activity.user);
         Ok(author.is_some_and(|name| name == SUPERUSER.as_bytes() || name == login.as_bytes()))
     }
 

@@ -440,6 +440,9 @@ impl Runner {
         if self.runs_foreign_code.get() || call.function.is_in_stored_sql {
             return Ok(true);
         }
+        if self.definer.borrow().is_some() {
+            return Ok(!self.is_own_function(function)?);
+        }
         let owned = &self.routine_cache().owned;
         if let Some((known, is_own)) = owned.borrow().get(&function.oid)
             && Arc::ptr_eq(known, function)

@@ -256,6 +256,12 @@ impl Runner {
         outcome
     }
 
+    /// The owner whose rights are in force, if any is.
+    pub fn lender(&self) -> Option<Rc<str>> {
+        let owner = self.definer.borrow().as_ref()?.owner?;
+        Some(self.rights().name(owner).unwrap_or_default().into())
+    }
+
     pub fn session_user(&self) -> String {
         self.values()
             .get("session_authorization")

@@ -115,8 +115,9 @@ impl Runner {
         let values = Rc::clone(&session.values.borrow());
         let transaction = session.connection.begin(values.default_modes.isolation());
         transaction.set_replica(values.is_replica);
-        transaction.set_restoring(values.is_restoring());
-        Self {
+        let is_restoring = values.is_restoring();
+        transaction.set_restoring(is_restoring);
+        let runner = Self {
             session: Rc::clone(session),
             transaction,
             in_block: Cell::new(false),
@@ -158,7 +159,11 @@ impl Runner {
             effects: RefCell::default(),
             effects_memory: RefCell::default(),
             first_portal: session.portals_opened.clone(),
+        };
+        if is_restoring {
+            runner.limit_restoring();
         }
+        runner
     }
 
     pub fn engine(&self) -> &Engine {
@@ -248,12 +253,16 @@ impl Runner {
             }
         }
         self.transaction.set_replica(values.is_replica);
-        self.transaction.set_restoring(values.is_restoring());
+        let is_restoring = values.is_restoring();
+        self.transaction.set_restoring(is_restoring);
         self.session
             .connection
             .interrupt()
             .set_lock_timeout(values.lock_timeout);
         self.values.replace(values);
+        if is_restoring {
+            self.limit_restoring();
+        }
     }
 
     /// Changes the settings, until the transaction ends if `local`.

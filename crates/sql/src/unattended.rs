@@ -2,7 +2,7 @@
 //!
 //! A default may do what its table's owner may. A check must give the same verdict on every node, so the functions that it calls run
 //! *confined*: they can bind no relation, and no built-in function that looks beyond its arguments and the time.
-//! A judge that is given a snapshot lets them read the tables that sync, too.
+//! A judge that is given a snapshot lets them read the tables that sync, too, as far as the checked table's owner may.
 //!
 //! Both must end, so they have a [`StepLimit`]. A row for which a check needs more steps, or more than
 //! a fixed amount of memory, is listed as one for which it fails.
@@ -18,7 +18,7 @@ use siding_net::Effort;
 use siding_query::{MemoryPool, Relation};
 use siding_store::{Dependency, NodeId, ScopeId, Seq, Snapshot, WriterId};
 use siding_tables::catalog::is_users;
-use siding_tables::{Interpreter, Interrupt, Judge};
+use siding_tables::{Interpreter, Interrupt, Judge, Oid};
 use siding_values::{
     Error, Expr, Function, Result, Settings, SqlState, Value, Volatility, builtins, cell, error,
     timestamp_now,
@@ -206,7 +206,7 @@ struct ConfinedSession {
 impl Judge for ConfinedSession {
     fn evaluate(
         &self,
-        condition: &Expr,
+        condition: (Oid, &Expr),
         row: &[Value],
         now: i64,
         (settings, lacked_citext): (Option<&Settings>, bool),
@@ -236,7 +236,7 @@ impl ConfinedSession {
     fn evaluate_without(
         &self,
         hidden: Option<&str>,
-        condition: &Expr,
+        (table, condition): (Oid, &Expr),
         row: &[Value],
         (now, settings): (i64, Option<&Settings>),
     ) -> Result<Value> {
@@ -273,7 +273,11 @@ impl ConfinedSession {
             may_read_tables: self.rows.is_some(),
             ..Confinement::default()
         });
-        let outcome = condition.eval(row, &runner);
+        let evaluate = || condition.eval(row, &runner);
+        let outcome = match self.rows {
+            Some(_) => runner.as_owner(runner.rights().owner(table), evaluate),
+            None => evaluate(),
+        };
         self.session.notices.take();
         let confinement = runner.confinement.take().expect("it was just set");
         let has_written = outcome

@@ -58,7 +58,7 @@ pub trait Judge {
     /// does, it is enough that the condition holds without that.
     fn evaluate(
         &self,
-        condition: &Expr,
+        table_and_condition: (crate::Oid, &Expr),
         row: &[Value],
         now: i64,
         settings_and_lacked_citext: (Option<&Settings>, bool),

@@ -217,7 +217,7 @@ fn a_seeded_tablet_has_only_its_scopes_and_nothing_of_the_depots_own_and_fetches
     let (tablet, fetched) = join_seeded(&fleet, "tablet", &depot, &["1"]);
     assert!((100..1000).contains(&fetched), "{fetched} of 11,000 rows");
     tablet.expect(
-        "SELECT count(*) FROM pg_roles WHERE rolname = 'clerk'",
+        "SELECT count(rolpassword) FROM pg_authid WHERE rolname = 'clerk'",
         &["0"],
     );
     tablet.run("INSERT INTO defects (region) VALUES (1)");

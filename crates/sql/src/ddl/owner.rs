@@ -184,7 +184,14 @@ impl Runner {
             return self.name_owner(object, written);
         }
         let heir = match self.role_id(written) {
-            Err(unknown) => return self.refuse_unless_restoring(unknown),
+            Err(unknown) => {
+                self.refuse_unless_restoring(unknown)?;
+                // It must not come to lend the rights of whoever restores it.
+                return match self.catalog().function(object) {
+                    Some(it) if it.routine.security_definer => self.state(owned_by(object, None)),
+                    _ => Ok(()),
+                };
+            }
             heir => heir?,
         };
         let (rights, catalog) = (self.rights(), self.catalog());

@@ -335,7 +335,7 @@ impl Runner {
             );
         }
         routine.strict = options.strict.unwrap_or(routine.strict);
-        if options.security_definer == Some(true) {
+        if options.security_definer == Some(true) && !self.rights().is_enabled() {
             self.warn(error!(
                 WARNING,
                 "an owner lends no rights here, so this function runs with its caller's"

@@ -191,8 +191,24 @@ impl Runner {
     pub fn check_sees_all_rows(&self, plan: &Prepared) -> Result<()> {
         match plan.secured_table() {
             Some(table) if self.values().wants_all_rows => Err(would_hide_rows(&table.name)),
-            _ => Ok(()),
+            Some(_) => self.transaction.come_under_policies(),
+            None => Ok(()),
         }
+    }
+
+    /// Anybody can have the settings of a restore. They free from checks only in the role's own tables.
+    pub fn limit_restoring(&self) {
+        let (authority, catalog) = (self.authority(), self.catalog());
+        let others = match authority.owns_everything() {
+            true => Vec::new(),
+            false => Vec::from_iter(
+                catalog
+                    .relations()
+                    .map(Relation::oid)
+                    .filter(|it| !authority.owns(*it)),
+            ),
+        };
+        self.transaction.bar_from_restoring(others);
     }
 
     pub fn check_may_call(&self, function: Oid) -> Result<()> {

@@ -66,7 +66,7 @@ impl<'a> Hearing<'a> {
             let is_broken =
                 check.has_broken(&check.calling_parts, document, |part, now, settings| {
                     judge
-                        .evaluate(part, row, now, (settings, lacked_citext))
+                        .evaluate((check.table, part), row, now, (settings, lacked_citext))
                         .inspect_err(on_error)
                 });
             reader.interrupt.check().map(|()| is_broken)

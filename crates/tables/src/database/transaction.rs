@@ -118,6 +118,10 @@ struct State {
     is_replica: bool,
     /// See `restoring.rs`.
     is_restoring: bool,
+    /// The tables that it may not restore, since its role does not own them.
+    others_tables: Vec<Oid>,
+    /// Whether policies have limited one of its statements.
+    is_under_policies: bool,
     /// How many advisory locks it has taken for itself.
     advisory_locks: usize,
     /// The one snapshot of a transaction above READ COMMITTED.

@@ -31,6 +31,7 @@ pub(crate) struct RowCheck {
     /// As `siding.conflicts` lists a row that breaks it.
     pub kind: &'static str,
     pub name: String,
+    pub table: crate::Oid,
     pub parts: Vec<Expr>,
     /// The other parts, which call users' functions.
     pub calling_parts: Vec<Expr>,
@@ -67,6 +68,7 @@ impl RowCheck {
         Self {
             kind,
             name: name.to_owned(),
+            table: columns.first().map_or(0, |it| it.table),
             parts,
             calling_parts,
             has_composed_input: inputs

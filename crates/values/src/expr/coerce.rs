@@ -3,8 +3,29 @@
 use super::{Expr, ExprKind};
 use crate::cast::{cannot_cast, relabels};
 use crate::{
-    Coercion, Collation, Context, Field, Result, Type, Value, bail, can_coerce, common_type, error,
+    Body, Coercion, Collation, Context, Field, Result, Type, Value, Volatility, bail, can_coerce,
+    common_type, error,
 };
+
+/// Whether the checks of the domains within `ty` call anything that is not built in.
+fn reading_calls_host(ty: &Type) -> bool {
+    let mut calls = |it: &Expr| match &it.kind {
+        ExprKind::Call { function, .. } => {
+            matches!(function.body, Body::Host) || function.volatility == Volatility::Volatile
+        }
+        ExprKind::Cast { .. } => reading_calls_host(&it.ty),
+        _ => false,
+    };
+    if ty.definition().is_none() {
+        false
+    } else if let Some(domain) = ty.as_domain() {
+        domain.checks.iter().any(|it| it.1.any(&mut calls)) || reading_calls_host(&domain.base)
+    } else if let Some(fields) = ty.fields() {
+        fields.iter().any(|it| reading_calls_host(&it.ty))
+    } else {
+        ty.element().is_some_and(|it| reading_calls_host(&it))
+    }
+}
 
 impl Expr {
     /// Converts to `ty`, with its modifier and domain checks; 42846 if there is no such cast. See [`can_coerce`].
@@ -24,6 +45,16 @@ impl Expr {
             _ if !can_coerce(&self.ty, ty, coercion) => Err(cannot_cast(&self.ty, ty)),
             _ if coercion == Coercion::Implicit && self.ty.needs_assignment_to_fit(ty) => {
                 Err(cannot_cast(&self.ty, ty))
+            }
+            // Whoever binds stored SQL may only be looking at the schema, and must not run its author's code.
+            ExprKind::Constant(literal)
+                if self.ty.is_unknown()
+                    && !literal.0.is_null()
+                    && reading_calls_host(ty.base()) =>
+            {
+                let text = Self::constant(literal.0.clone(), Type::TEXT);
+                let read = text.convert_to(&ty.base().without_typmod(), true);
+                Ok(read.convert_to(ty, explicit))
             }
             ExprKind::Constant(literal) if self.ty.is_unknown() => {
                 // The modifier is left to a cast, which knows whether it may cut. Only an interval needs it now.

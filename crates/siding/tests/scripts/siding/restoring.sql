@@ -11,14 +11,15 @@ COMMENT ON EXTENSION "uuid-ossp" IS 'generate universally unique identifiers (UU
 CREATE TABLE public.t (id uuid DEFAULT public.uuid_generate_v4() NOT NULL);
 > CREATE TABLE
 ALTER TABLE public.t OWNER TO postgres;
+> WARNING 42704
 > ALTER TABLE
 ALTER SCHEMA public OWNER TO postgres;
+> WARNING 42704
 > ALTER SCHEMA
 GRANT SELECT ON TABLE public.t TO reporting;
-> WARNING 01000
+> WARNING 42704
 > GRANT
 REVOKE ALL ON SCHEMA public FROM PUBLIC;
-> WARNING 01000
 > REVOKE
 INSERT INTO public.t VALUES (DEFAULT), (DEFAULT);
 > INSERT 0 2

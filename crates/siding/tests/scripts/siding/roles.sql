@@ -85,7 +85,7 @@ REVOKE ALL ON t FROM not_yet_made;
 SET check_function_bodies = false; SET search_path = ''; GRANT SELECT ON public.t TO not_yet_made; RESET search_path;
 > SET
 > SET
-> WARNING 01000
+> WARNING 42704
 > GRANT
 > RESET
 

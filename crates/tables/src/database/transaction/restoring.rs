@@ -28,6 +28,11 @@ impl Transaction {
         self.state.lock().is_restoring = is_restoring;
     }
 
+    /// What dumps have said of these tables does not count for it.
+    pub fn bar_from_restoring(&self, tables: Vec<Oid>) {
+        self.state.lock().others_tables = tables;
+    }
+
     /// Notes that the dump has listed rows in `table`.
     pub fn expect_conflicts_in(&self, table: Oid) {
         self.put_local(&key(WITH_CONFLICTS, table), vec![1]);
@@ -47,9 +52,11 @@ impl Transaction {
     }
 
     fn noted_for_restore(&self, prefix: &[u8], table: Oid) -> Result<Option<Vec<u8>>> {
-        if !self.state.lock().is_restoring {
+        let state = self.state.lock();
+        if !state.is_restoring || state.others_tables.contains(&table) {
             return Ok(None);
         }
+        drop(state);
         self.local(&key(prefix, table))
     }
 

@@ -44,3 +44,22 @@ impl Transaction {
         Some(Arc::clone(rights_of(pinned)))
     }
 }
+
+impl Transaction {
+    /// Before a statement that policies limit. Fails if they have changed after the schema that this transaction sees.
+    pub fn come_under_policies(&self) -> Result<()> {
+        self.state.lock().is_under_policies = true;
+        let (seen, now) = (self.stored_catalog(), self.database().store().snapshot());
+        let newest = crate::Database::catalog_of(&now);
+        if self.state.lock().pinned.is_some()
+            && seen.version() != newest.version()
+            && !seen.policies().eq(newest.policies())
+        {
+            return Err(siding_values::error!(
+                SERIALIZATION_FAILURE,
+                "could not serialize access due to a concurrent change of a policy"
+            ));
+        }
+        Ok(())
+    }
+}

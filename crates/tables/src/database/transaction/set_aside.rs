@@ -167,6 +167,11 @@ impl Transaction {
         if self.state.lock().postponed_keys.is_some() {
             return Ok(());
         }
+        // A policy may hide them.
+        let is_under_policies = self.state.lock().is_under_policies;
+        if is_under_policies && !self.catalog().policies_of(table.oid).is_empty() {
+            return Ok(());
+        }
         let key_of = |values| {
             let mut key = Vec::new();
             (table.indexes[place].key(values, &mut key), key)
