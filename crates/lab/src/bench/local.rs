@@ -185,7 +185,12 @@ fn pgbench_rate(url: &str, arguments: &str) -> Result<f64> {
     let rate = output
         .split_once("tps = ")
         .and_then(|(_, rest)| rest.split(' ').next());
-    Ok(rate.context("pgbench printed no rate")?.parse()?)
+    // It prints none if no transaction has ended in the time, as on a machine that is very busy.
+    if rate.is_none() && output.contains("transactions actually processed: 0\n") {
+        return Ok(0.0);
+    }
+    let rate = rate.with_context(|| format!("pgbench printed no rate:\n{output}"))?;
+    Ok(rate.parse()?)
 }
 
 /// TPC-B adds each amount to an account, a teller and a branch, and notes it in the history.
