@@ -2,6 +2,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from rig import answer, case, connect, until
+from steps_expiry import collected
 from steps_photos import go_offline
 from steps_schema import arrives
 from steps_sync import regional_depot
@@ -138,6 +139,19 @@ def rows_that_get_new_ids_leave_no_entry(f):
         arrives(f, second, f"SELECT count(*), count(row_data) FROM siding.changes('{position}')", [(str(2 * rows), str(rows))])
         for node in depot, second:
             f.expect((got := node.rows(ENTRIES)) == before, f"history: {node.name} has {[it for it in got if it not in before][:3]}")
+
+
+@case("wrong", "HISTORY-1")
+def insert_keeps_its_values_once_the_updated_rows_old_id_is_collected(f):
+    depot = f.add("depot", flags=["--collect-every-ms", "100"])
+    second = f.add("second", [depot], flags=["--collect-every-ms", "100"])
+    depot.run(["CREATE TABLE defects AS SELECT 1 AS id, 1 AS region, 'old' AS note", "UPDATE defects SET note = 'new'"])
+    f.sync()
+    before, old_id = depot.rows(ENTRIES), depot.one("SELECT _row_id FROM defects")
+    depot.rows(DEFECTS[1])
+    f.require(until(lambda: second.one("SELECT _row_id FROM defects") != old_id, 60), "set-up: the row has not moved")
+    collected(f, depot, second)
+    f.expect((got := depot.rows(ENTRIES)) == before, f"history: {got}")
 
 
 @case("promise", "PROM-500")

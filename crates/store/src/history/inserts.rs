@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashSet};
 use siding_crdt::{CellValue, ColumnId, RowKey, ScopeSet};
 use siding_disk::Result;
 
-use crate::history::page::{HistoryEntry, HistoryValue, read_values};
+use crate::history::page::{HistoryEntry, HistoryValue, Operation, read_values};
 use crate::history::read::is_of_unknown_scope;
 use crate::read::snapshot::Snapshot;
 
@@ -16,6 +16,8 @@ use crate::read::snapshot::Snapshot;
 #[derive(Default)]
 pub(super) struct Replaced {
     values: HashMap<RowKey, Vec<u8>>,
+    /// The rows that were deleted, and so have no values under a later id either.
+    deleted: HashSet<RowKey>,
     pub bytes: usize,
 }
 
@@ -38,6 +40,9 @@ impl Replaced {
                     || is_of_unknown_scope(snapshot, &entry)
                 {
                     continue;
+                }
+                if entry.operation == Operation::Delete {
+                    replaced.deleted.insert(entry.key);
                 }
                 let known = replaced.values.entry(entry.key).or_default();
                 let before = known.len();
@@ -74,7 +79,8 @@ impl Replaced {
         }
 
         let mut row = snapshot.document(key)?;
-        let may_have_new_id = row.successor(key).is_some() || row.is_empty() && replaced.is_none();
+        let may_have_new_id =
+            row.successor(key).is_some() || row.is_empty() && !self.deleted.contains(&key);
         if may_have_new_id && let Some(successor) = snapshot.visible_successor(key)? {
             row = snapshot.document(successor)?;
         }
