@@ -368,7 +368,12 @@ def lost_move_takes_two_tablets_updates_and_children(f):
     siding(f, "backup", "--data", depot.dir, f.dir / "backup")
     one.run(["INSERT INTO defects VALUES (2, 3, 'new')", "INSERT INTO parts VALUES (1, 2, 'new'), (2, 1, 'new')"])
     other.rows("UPDATE defects SET note = 'closed'")
+    # The job can take a second backup, after the move. This one comes before it, since the move waits for it.
+    f.backup_job.stop()
     one.heal(), other.heal()
+    delivered = "SELECT (SELECT count(*) FROM parts), (SELECT count(*) FROM defects WHERE note = 'closed')"
+    f.require(until(lambda: depot.rows(delivered) == [(2, 2)], 60), "set-up: the writes have not come")
+    siding(f, "backup", "--data", depot.dir, f"{depot.dir}.latest")
     f.require(until(lambda: not one.rows("TABLE parts") and not other.rows("TABLE defects"), 60), "set-up: the rows were not moved")
     depot.kill(), shutil.rmtree(depot.dir), other.stop()
     siding(f, "restore", "--data", depot.dir, f"{depot.dir}.latest")
