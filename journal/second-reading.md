@@ -328,3 +328,16 @@ These were read by a model that had written none of them.
 ## Hooks for an upgrade
 
 Three helpers of `cases_sync_releases.py` and `cases_history_authors.py` got a hook, by which `cases_upgrades_moves.py` upgrades their fleets halfway. No assertion changed, and a model that had not written the change agreed to it.
+
+## Five changed checks of 0.6.0 and 0.7.0
+
+These verdicts are model-labelled. The model wrote none of the changes. It wrote the mends, which nobody else has read.
+
+| check | verdict | now |
+| --- | --- | --- |
+| `awaits_gone_peer` in `record.py` | Weaker than its rule. A restarted strict node rightly takes no login while a peer is gone. But it was also excused if it had failed to reach a living one. | It must wait for that one peer alone. It is still compared in full once the peer is back. |
+| `revoke_abandoned_key` in every fault run | Weaker by exactly a rule: an attachment is listed as lost only once its author is revoked. It comes after the rows have agreed, names only the cloned key, and does nothing while a node uses that. | Unchanged. No run now shows that this key's attachments arrive without the revocation. |
+| `compaction_at_start_condemns_offline_tablet` | Weaker than it had to be. With `--skip-absent-peers` it no longer started the tablet as a user would, and would miss damage that made it wait for absent peers. | The flag is gone. The mark beside the folder is put back with the folder. |
+| `two_depots_that_are_revoked_at_once_…` | Weaker. A crash or a mistyped name would have passed. | A refusal must be `55000`, or `42501` on the depot that has just been revoked. The list of nodes must then match the answers. |
+| `successor_with_the_same_name_…`, in place of `depot_that_revokes_itself_needs_its_own_word_too` | The old case was wrong, and its failure was no accident: it wanted a depot to revoke itself, which the product already refused. It also waited in vain for the founder to hear that the other's copy was in, which depots announce only beside regional ones. So the founder's refusal misleadingly calls it the last full depot. The new one is strict, but tests something else. | `depot_cannot_revoke_itself_even_if_all_is_safe` demands both refusals. |
+| READ-1's fix, `is_only_member` | Right, and stricter. It counts every node that the fleet has had, and its default keeps the file. The case only lost its expected failure. | Unchanged. `history_takes_nothing_of_a_nearly_full_disk` shows that a lone node still makes room. |

@@ -45,6 +45,17 @@ def depot_with_two_successors_is_revoked_at_once(f):
 
 
 @case("held", "TOOLS-400")
+def depot_cannot_revoke_itself_even_if_all_is_safe(f):
+    old, new = depots(f, "new")
+    back_up(f, new)
+    back_up(f, old)
+    f.expect("cannot revoke itself" in (said := answer(new, "SELECT siding.revoke('new')")), f"refused: {said}")
+    # With no regional depot, the founder is never told that the other's copy is in.
+    is_refused(f, old, "the last node that holds everything")
+    f.expect(old.one(STANDING) == new.one(STANDING) == 2, "refused: a depot has been revoked")
+
+
+@case("held", "TOOLS-400")
 def successor_with_the_same_name_counts_as_another_depot(f):
     old = founder(f, TABLE, "INSERT INTO photos VALUES (1, 1)", name="old")
     new = f.add("new", [old], start=False)
@@ -80,4 +91,7 @@ def two_depots_that_are_revoked_at_once_do_not_count_on_each_other(f):
     with ThreadPoolExecutor() as pool:
         calls = [pool.submit(new.state, REVOKE), pool.submit(old.state, "SELECT siding.revoke('other')")]
     states = [call.result() for call in calls]
-    f.expect(any(states), "refused: both calls have succeeded, and only one depot is left")
+    # The old depot may also have heard of its own revocation before its call began.
+    allowed = [["55000", "55000"], ["55000", None], [None, "55000"], [None, "42501"]]
+    f.require(states in allowed, f"refused: the calls gave {states}")
+    reaches(f, new, STANDING, [(str(3 - states.count(None)),)])

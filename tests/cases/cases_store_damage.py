@@ -137,10 +137,12 @@ def compaction_at_start_condemns_offline_tablet(f):
     tablet.start().rows(insert(30001, 30010))  # The next start makes a fifth file of this.
     tablet.stop()
     shutil.copytree(tablet.dir, f.dir / "copy", ignore=shutil.ignore_patterns("*.sock"))
-    tablet.flags = [*tablet.flags, "--skip-absent-peers"]  # Each round starts from that copy.
+    mark = tablet.dir.with_name(f".{tablet.dir.name}.last-run")
+    last_run = mark.read_bytes()
     for percent in 5, 10, 20, 30, 40, 50:  # Where the block lies decides how far the start has come when compaction meets it.
         shutil.rmtree(tablet.dir)
         shutil.copytree(f.dir / "copy", tablet.dir)
+        mark.write_bytes(last_run)  # Or it would know that its folder is an old copy.
         flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size * percent // 100)
         tablet.start(wait=False)
         f.require(comes_back(tablet, 20), f"usable: with the bad block {percent}% into the file, {answer(tablet, 'SELECT 1')}")

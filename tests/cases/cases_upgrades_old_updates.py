@@ -33,6 +33,7 @@ def expect_lost(saved, wanted):
 def unseen_updates_of_0_3_0_are_listed_and_no_others(f):
     saved = Saved(f, "0.3.0")
     saved.start()
+    f.expect(not (changes := saved.nodes["head"].rows("TABLE siding.history")), f"history: the upgrade has left {changes[:3]}")
     write_over_old_updates(**saved.nodes)
     expect_lost(saved, [CRASHED, LATE, GAUGE])
     saved.nodes["north"].rows("UPDATE bridges SET state = 'repainted' WHERE id = 3")

@@ -24,6 +24,7 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -1206,9 +1207,10 @@ class Run(Load, Faults):
             return {"all nodes: SELECT 1": [str(e)[:300]]}
 
     def awaits_gone_peer(self, node, found):
-        """A strict node that has restarted takes no login until it has reached the peers that it needs."""
+        """A strict node that has restarted takes no login until it has reached the peers that it needs. It must reach all but that one."""
         needs_it = node.is_strict and "--strict-quorum" not in node.flags and self.gone in node.peers
-        return needs_it and "it is strict, and waits for" in str(found.get("all nodes: SELECT 1"))
+        awaited = str(found.get("all nodes: SELECT 1")).partition("it is strict, and waits for")[2]
+        return needs_it and len(set(re.findall(r"peer \d+", awaited))) == 1
 
     def agree(self, stage):
         """It goes on long after the 60 s, to tell slow from stuck."""
