@@ -65,6 +65,9 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A silent peer delays nobody](silent-peers.md)
 - [Any depot serves any tablet](roaming.md)
 - [Moving a tablet to another region](reassigning.md)
+- [A depot gives a scope up](scopes-and-safety.md)
+- [Ageing by periods](ageing.md)
+- [Syncing with 0.6.0](syncing-with-0.6.md)
 - [A backlog that shows in steps](steps.md)
 - [The waits of one tablet's return](return.md)
 - [Passing a crew's work on as it came, and live commits](relays.md)
@@ -92,6 +95,9 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [An undo is exact, and an undelete only inserts](exact-undo.md)
 - [Keeping what a drop removes](removed-rows.md)
 - [What a change of type drops](rounding-casts.md)
+- [Saving rows before a merge erases them](saving-before-a-merge.md), and [keeping dropped rows until they are safe](escrow.md)
+- [A claim says what its author ended](accounts.md)
+- [Roles, privileges and row security](roles.md)
 - [One change of the schema at a time](schema-ownership.md)
 - [The check after a fork](schema-forks.md)
 - [Who may change the schema](schema-rights.md)
@@ -122,7 +128,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Moving in, watching and backing up](operating.md)
 - [Upgrading in place](upgrades.md)
 - [Converting the data of 0.1.0](converting-format-2.md)
-- [What earlier releases left wrong](earlier-releases.md)
+- [What earlier releases left wrong](earlier-releases.md), and [updates of 0.3.0 that lose after the upgrade](first-meetings.md)
 - [The simulation](simulation.md)
 - [Fault runs](fault-runs.md), and [those of 0.6.0](fault-runs-0.6.md)
 - [The promise checks](promise-checks.md), [those of 0.3.0](promise-checks-0.3.md) and [those of 0.6.0](promise-checks-0.6.md)
@@ -135,7 +141,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A manual for strangers](manual.md)
 - [The work that followed 0.4.0](after-0.4.0.md)
 - [Independent tests since 0.4.0](independent-tests.md)
-- [Putting 0.6.0 together](making-0.6.0.md)
+- [Putting 0.6.0 together](making-0.6.0.md), and [0.7.0](making-0.7.0.md)
 - [What the fixes after 0.4.0 cost](cost-of-fixes.md)
 - [Running on other kernels](platforms.md), and [on ARM, on Windows and inside an application](embedding.md)
 - [The main job at full size](full-size.md)

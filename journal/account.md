@@ -1,18 +1,18 @@
 # What became of each known bug and limit of 0.4.0
 
 A model-run review of `c5757dc3` listed its known bugs, the limits that stood in for fixes (LIMIT), the checks that had been loosened (CHECK), and the promises that it found weaker than the brief or unsafe by default.
-This page gives each row of those lists one verdict, as of 0.6.0. The verdicts are model-labelled, from the journal, the tests' marks and the reports of those who made the fixes. Bugs that were found later are in [bugs/](bugs), and the open ones in [the known issues](../docs/known-issues.md).
+This page gives each row of those lists one verdict, as of 0.7.0. The verdicts are model-labelled, from the journal, the tests' marks and the reports of those who made the fixes. Bugs that were found later are in [bugs/](bugs), and the open ones in [the known issues](../docs/known-issues.md).
 
 A row that is partly fixed stands under the verdict of what is left. Most numbers mean what an earlier fix had left of that bug, so one number can have several rows. The lists overlap, so the counts are of rows and not of bugs.
 The promises' ids are the review's, and not those of docs/promises.md. `--case` is an option of `scripts/cases`.
 
 | verdict | rows |
 | --- | --- |
-| [Fixed](#fixed) | 58 |
+| [Fixed](#fixed) | 63 |
 | [Tried and not reproduced](#tried-and-not-reproduced) | 12 |
 | [Shown to have no fix](#shown-to-have-no-fix) | 29 |
 | [No bug](#no-bug) | 19 |
-| [Open, with an expected failure](#open-with-an-expected-failure) | 35 |
+| [Open, with an expected failure](#open-with-an-expected-failure) | 30 |
 | [Open, no test](#open-no-test) | 68 |
 | [Not tried](#not-tried) | 32 |
 | All | 253 |
@@ -21,6 +21,11 @@ The promises' ids are the review's, and not those of docs/promises.md. `--case` 
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
+| LEFT-6 | wrong answer | A row that is settled twice, or a collected one of 0.1.0, comes back | `late_move_revives_a_collected_row_that_a_lone_node_of_0_1_0_gave_its_scope`. Settling twice was not reproduced |
+| LEFT-7 | wrong answer | A restored node answers from old data | `--case LEFT-7`. A whole disk is a limit |
+| LIMIT-8 | limit | A restored node serves old data | As LEFT-7 |
+| STORE-62, 63, 67, 69, 70, 100 | wrong answer | A salvage lists a loss where there was none | 62 and 67 are fixed, 100 was not reproduced, and the others are limits: [limits-that-stand](limits-that-stand.md) |
+| S1 | default | Every login reads every table | [Roles](roles.md) |
 | PROM-870 | loss | A losing value left the list | `a_dropped_mark_ends_no_later_edit` |
 | UPGRADE-20 | loss | A restart dropped a small held batch | `clean_restart_drops_a_small_held_batch` |
 | SYNC-310 | loss | A release erased or revived moved rows | `release_revives_a_row_that_was_deleted_after_the_backup`. Moves from before 0.5.0 have no record to go by (`cases_upgrades_moves.py`) |
@@ -167,8 +172,6 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
-| LEFT-6 | wrong answer | A row that is settled twice, or a collected one of 0.1.0, comes back | Fixed for moves from 0.5.0 on (`late_move_revives_a_collected_row_of_0_1_0`, by hand). Settling twice was tried in four ways and did not show it |
-| LEFT-7 | wrong answer | A restored node answers from old data | Fixed after `siding restore`. `tablet_that_is_put_back_by_hand_answers_offline`; [REGION-4](bugs/region-4-new-and-restored-nodes-answered-too-early.md) argues that this has no fix |
 | SEC-19, 41 | hole | A latecomer deletes rows that 0.3.0 scoped | `a_latecomer_cannot_delete_rows_that_0_3_0_scoped_through_a_mates_first_copy`. 41 has none of its own |
 | SEC-5 | hole | A thief makes fingerprints differ | `two_signed_cells_for_one_place_leave_no_difference` |
 | SYNC-500 | stall | A half holds a crew's work from other depots | `half_holds_a_crews_unrelated_work_from_the_head_office` |
@@ -189,7 +192,6 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 | SYNC-290 | cost | A move writes heads for each scope visited | `a_move_writes_no_more_heads_for_the_scopes_that_the_row_has_visited` |
 | LIMIT-5 | limit | Moves stall with no full depot in reach | As LEFT-17 and SYNC-902. PROM-503 is fixed |
 | LIMIT-7 | limit | A restored depot needs a release | As SYNC-18. PROM-101 has no fix |
-| LIMIT-8 | limit | A restored node serves old data | As LEFT-7 |
 | LIMIT-10 | limit | A half stops a crew between depots | As SYNC-500 |
 | LIMIT-25 | limit | Revoked or distrusted work is held | As STRICT-100 |
 | LIMIT-28 | limit | Damage loses sole copies, and locks a tablet out | As STORE-6. The loss is listed |
@@ -197,11 +199,9 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 | CHECK-2 | check | The check of work that passes a half was narrowed | Both narrowings are undone. 9 of 3,000 seeds then fail by a needless wait: `a_row_that_was_shared_long_ago_holds_nobody_back` (SYNC-500) |
 | B4, C20 | weaker | Moves hold batches, and fail regional reads | As LEFT-17 |
 | B8 | weaker | Some commits wait for a merge | As STRESS-3. The waits of large commits and DDL have no expected failure |
-| LEFT-4 | loss | Two losses were never listed | Local rows are fixed. For values that meet after the upgrade the proof fell: [limits-that-stand](limits-that-stand.md) |
-| SYNC-312 | wrong answer | A moved row shows old values until a repair | `a_row_that_a_damaged_mate_has_lost_never_shows_its_old_values` |
+| SYNC-312 | wrong answer | A moved row shows old values until a repair | `nor_does_a_row_that_has_returned_to_an_earlier_scope` |
 | LIMIT-13 | limit | A transaction can show before what it read | `a_transaction_comes_after_what_it_read_in_another_scope` |
 | O6, O17 | default | Work can show before what it read | As LIMIT-13 |
-| STORE-62, 63, 67, 69, 70, 100 | wrong answer | A salvage lists a loss where there was none | Only 67 is open. 62 is fixed, 100 was not reproduced, and the others are limits: [limits-that-stand](limits-that-stand.md) |
 
 ## Open, no test
 
@@ -209,6 +209,7 @@ These are known to happen, and no test fails for them. LEFT-29 is an exception: 
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
+| LEFT-4 | loss | Two losses were never listed | Fixed but for a scope that is being handed over: [first-meetings](first-meetings.md) |
 | SEC-45 | hole | A thief edits rows that it once held | It looks like honest offline work. A lapse of that right was not built: [SEC-45](bugs/sec-45-the-admitted-holes.md) |
 | SYNC-114 | hole | Newly scoped rows stay everywhere until all have answered | By design: [closing](closing.md) |
 | SEC-5, 6 | hole | A thief gets a new allowance through each node | [SEC-5](bugs/sec-5-stored-and-never-sent.md) |
@@ -250,7 +251,7 @@ These are known to happen, and no test fails for them. LEFT-29 is an exception: 
 | CHECK-22 | check | Exclusion constraints and keyless parents meet no faults | No fault run was added |
 | CHECK-23 | check | Sums, regional depots and others are not in the fault run | Partly covered by the recorders |
 | CHECK-24 | check | No fault run forces pools or relays | `rush.py` does, outside CI |
-| B1 | weaker | No partitioning or row-level security | As LEFT-28 |
+| B1 | weaker | No partitioning | As LEFT-28 |
 | B3 | weaker | Serials run out, and closed rows refuse writes | As STRICT-2 and SYNC-114 |
 | B6 | weaker | Ranges cover heads, and items only in a repair | By design: [sync-rounds](sync-rounds.md) |
 | B7 | weaker | A missed collection reads a scope's keys | By design: [collection](collection.md) |
@@ -265,7 +266,6 @@ These are known to happen, and no test fails for them. LEFT-29 is an exception: 
 | Q4 | default | Dumps lack values that are only listed | Unchanged |
 | Q18 | default | A tablet's materialized view has only its rows | Unchanged |
 | Q19 | default | Some administration survives ROLLBACK | Unchanged |
-| S1 | default | Every login reads every table | Unchanged |
 | S13 | default | A revoked depot's signature lasts 30 days | Unchanged. `distrust` ends it |
 | S14 | default | A thief edits former rows | As SEC-45 |
 | S15 | default | A row with a foretold key gets the child | Unchanged |

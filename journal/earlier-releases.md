@@ -35,7 +35,7 @@ The pass over the rows first ran in the background. A tablet that joined at once
 
 ## Limits
 
-These were our arguments. [A second attempt](limits-that-stand.md) refuted those for WAITS-2, LEFT-6 and a half of LEFT-4, which are open again.
+These were our arguments. [A second attempt](limits-that-stand.md) refuted those for WAITS-2, LEFT-6 and a half of LEFT-4, which were then fixed.
 The others are in docs/upgrading.md, each with a case of what happens.
 
 - **LEFT-4.** An update of 0.3.0 that had seen another's value and one that had not leave the same cells. To list both would list every overwritten value.

@@ -7,7 +7,7 @@ It falls if the node has what it needs, or merely never wrote it down. That a fi
 
 ## Fallen
 
-None of these was fixed, since each needs a new record or a new rule of merging.
+Each needed a new record or a new rule, and [0.7.0](making-0.7.0.md) has those. The last column names the tests that then failed.
 
 | Id | The proof | Why it falls | Expected failure |
 | --- | --- | --- | --- |
