@@ -1,0 +1,187 @@
+"""An ordinary login stays within what it was granted, also where roles meet materialized views, merges, the history and an upgrade."""
+
+import fleet
+from rig import case, expected_failure, until
+from steps_security import WRITER, attempt, log_in
+
+ANN = ["CREATE USER ann PASSWORD 'ann'", "CREATE SCHEMA own AUTHORIZATION ann", "SELECT siding.allow_on_tablets('ann')"]
+PAY = ["CREATE TABLE pay (note text)", "INSERT INTO pay VALUES ('secret')"]
+# Whoever runs own.copy() puts what they may read of `pay` in a table of ann's.
+COPIER = [
+    "CREATE TABLE own.copies (note text)",
+    "CREATE FUNCTION own.copy() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN INSERT INTO own.copies TABLE public.pay; RETURN true; "
+    "EXCEPTION WHEN insufficient_privilege THEN RETURN true; END $$",
+]
+JOBS = ["CREATE TABLE jobs (id int PRIMARY KEY, who text, note text)", "GRANT SELECT, INSERT, UPDATE, DELETE ON jobs TO PUBLIC",
+        "ALTER TABLE jobs ENABLE ROW LEVEL SECURITY"]
+
+
+def run_as_ann(node, statements):
+    with log_in(node, "ann", "ann") as ann:
+        for sql in statements:
+            ann.execute(sql)
+
+
+@expected_failure
+@case("hole", "WARDEN-1")
+def refresh_lends_the_views_owner_nothing_of_the_session(f):
+    """PostgreSQL refuses the deferred trigger, and takes the setting back."""
+    depot = f.add("depot")
+    depot.run([*ANN, *PAY])
+    run_as_ann(depot, [
+        *COPIER, "CREATE TABLE own.later (n int)",
+        "CREATE FUNCTION own.fire() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM own.copy(); RETURN NULL; END'",
+        "CREATE CONSTRAINT TRIGGER fire AFTER INSERT ON own.later INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION own.fire()",
+        "CREATE FUNCTION own.put() RETURNS int LANGUAGE sql AS 'INSERT INTO own.later VALUES (1) RETURNING 1'",
+        "CREATE MATERIALIZED VIEW own.defers AS SELECT own.put() WITH NO DATA",
+        "CREATE MATERIALIZED VIEW own.sets AS SELECT set_config('search_path', 'own, pg_catalog', false) WITH NO DATA",
+    ])
+    with log_in(depot, "siding", fleet.PASSWORD) as operator:
+        attempt(operator, "REFRESH MATERIALIZED VIEW own.defers", "REFRESH MATERIALIZED VIEW own.sets")
+        f.expect(not (rows := depot.rows("TABLE own.copies")), f"trigger: ann has got {rows}")
+        f.expect("own" not in (path := operator.execute("SHOW search_path").fetchone()[0]), f"setting: the superuser's path is now {path}")
+
+
+@expected_failure
+@case("hole", "WARDEN-2")
+def dropping_a_table_does_not_open_its_history(f):
+    """Only its schema kept ann out."""
+    depot = f.add("depot")
+    depot.run([*ANN, "CREATE SCHEMA office", "CREATE TABLE office.pay (note text)", "GRANT SELECT ON office.pay TO PUBLIC",
+               "INSERT INTO office.pay VALUES ('secret')"])
+    with log_in(depot, "ann", "ann") as ann:
+        f.require(attempt(ann, "TABLE office.pay") == "42501", "set-up: ann reads the table")
+        depot.run(["DROP TABLE office.pay"])
+        for name in "history", "removed":
+            f.expect("secret" not in (rows := str(ann.execute(f"TABLE siding.{name}").fetchall())), f"hidden: siding.{name} shows {rows}")
+
+
+@expected_failure
+@case("hole", "WARDEN-3")
+def no_tablet_has_the_verifier_of_a_login_that_can_become_a_superuser(f):
+    """In either order of the two statements, and through a group."""
+    depot, tablet = f.pair(*ANN, "CREATE ROLE boss SUPERUSER", "CREATE ROLE staff IN ROLE boss", "CREATE USER bob PASSWORD 'bob' IN ROLE boss")
+    depot.state("SELECT siding.allow_on_tablets('bob')")
+    depot.state("GRANT staff TO ann")
+    f.settle()
+    known = tablet.rows("SELECT rolname FROM pg_authid WHERE rolname IN ('ann', 'bob') AND rolpassword IS NOT NULL AND pg_has_role(oid, 'boss', 'member')")
+    f.expect(not known, f"verifier: the tablet has those of {known}")
+
+
+@expected_failure
+@case("hole", "WARDEN-4")
+def merge_that_does_nothing_needs_a_privilege(f):
+    """Otherwise it counts the rows."""
+    depot = f.add("depot")
+    depot.run([*ANN, *PAY])
+    with log_in(depot, "ann", "ann") as ann:
+        state = attempt(ann, "MERGE INTO pay USING (VALUES (1)) v (n) ON true WHEN MATCHED THEN DO NOTHING")
+        f.expect(state == "42501", f"refused: it gave {state}")
+
+
+@expected_failure
+@case("hole", "WARDEN-5")
+def stored_literal_runs_no_code_as_whoever_looks_at_the_schema(f):
+    """Reading the text of an array checks its elements against their domain. The superuser uses nothing of ann's."""
+    depot = f.add("depot")
+    depot.run([*ANN, *PAY, "CREATE TABLE other (n int)"])
+    run_as_ann(depot, [
+        *COPIER, "CREATE DOMAIN own.word AS text CHECK (own.copy())", "CREATE VIEW own.words AS SELECT '{a}'::own.word[]",
+        "CREATE TABLE own.lists (words own.word[] DEFAULT '{a}')",
+        "CREATE FUNCTION own.say(words own.word[] DEFAULT '{a}') RETURNS text LANGUAGE sql RETURN '{a}'::own.word[]::text",
+    ])
+    for sql in ["ALTER TABLE other RENAME TO another", "SELECT column_default FROM information_schema.columns", "TABLE pg_depend",
+                "SELECT definition FROM pg_views", "SELECT pg_get_functiondef('own.say'::regproc)"]:
+        depot.run([sql])
+        f.expect(not (rows := depot.rows("DELETE FROM own.copies RETURNING *")), f"hidden: ann has got {rows} from {sql}")
+
+
+@expected_failure
+@case("hole", "WARDEN-6")
+def enabling_roles_does_not_let_an_earlier_writer_become_a_superuser(f):
+    """It may replace any function, and so one that a superuser's SECURITY DEFINER function calls."""
+    depot = f.add("depot", previous=True)
+    depot.run([*WRITER, "CREATE FUNCTION helper() RETURNS text LANGUAGE sql AS 'SELECT 1::text'",
+               "CREATE FUNCTION lent() RETURNS text SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN public.helper(); END'"])
+    depot.upgrade()
+    depot.run(["SELECT siding.enable_feature('roles')"])
+    with log_in(depot, "app", "app") as app:
+        for body in "RETURN siding.create_invite()", "ALTER ROLE app SUPERUSER; RETURN 1":
+            app.execute(f"CREATE OR REPLACE FUNCTION helper() RETURNS text LANGUAGE plpgsql AS 'BEGIN {body}; END'")
+            f.expect((state := attempt(app, "SELECT lent()")) == "42501", f"refused: {body} gave {state}")
+
+
+@expected_failure
+@case("promise", "WARDEN-7")
+def changed_policy_binds_a_transaction_with_an_older_snapshot(f):
+    """The statement may also fail."""
+    depot, tablet = f.pair(*ANN, *JOBS, "INSERT INTO jobs VALUES (2, 'bob', 'secret')", "CREATE POLICY own ON jobs USING (true)")
+    with log_in(tablet, "ann", "ann") as ann:
+        ann.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM jobs")
+        depot.run(["ALTER POLICY own ON jobs USING (who = current_user)"])
+        f.require(until(lambda: tablet.one("SELECT qual FROM pg_policies") != "true", 60), "set-up: the policy has not arrived")
+        attempt(ann, "UPDATE jobs SET note = 'changed'", "COMMIT")
+    f.expect((note := tablet.one("SELECT note FROM jobs")) == "secret", f"bound: bob's note is now {note}")
+
+
+@expected_failure
+@case("loss", "WARDEN-8")
+def delete_spares_a_duplicate_that_a_policy_hides(f):
+    """Ann and bob have each inserted the same key. Whoever has the row that shows deletes it."""
+    depot, tablet = f.pair(*ANN, *JOBS, "CREATE USER bob PASSWORD 'bob'", "CREATE POLICY own ON jobs USING (who = current_user)",
+                           "SELECT siding.set_duplicates('jobs_pkey', 'set_aside')")
+    tablet.cut()
+    for node, user in (tablet, "ann"), (depot, "bob"):
+        with log_in(node, user, user) as conn:
+            conn.execute("INSERT INTO jobs VALUES (1, current_user, 'cracked')")
+    tablet.heal()
+    f.settle()
+    shown = depot.one("SELECT who FROM jobs")
+    with log_in(depot, shown, shown) as conn:
+        attempt(conn, "DELETE FROM jobs")
+    left = depot.rows("SELECT who FROM jobs UNION SELECT row_data ->> 'who' FROM siding.conflicts")
+    f.expect(any(who != shown for who, in left), f"kept: {shown} has deleted the other's row")
+
+
+@expected_failure
+@case("hole", "WARDEN-9")
+def check_of_a_merged_row_reads_only_what_its_owner_may(f):
+    """Its verdict on each row shows in siding.conflicts, and so can spell out a value."""
+    depot, tablet = f.pair(*ANN, *PAY)
+    run_as_ann(depot, [
+        "CREATE FUNCTION own.differs(n int, a int, b int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN IF a + b < 2 THEN RETURN true; END IF; "
+        "RETURN n <> (SELECT ascii(note) FROM public.pay); END $$",
+        "CREATE TABLE own.guesses (n int PRIMARY KEY, a int, b int, CHECK (own.differs(n, a, b)))",
+        "INSERT INTO own.guesses SELECT generate_series(ascii('r'), ascii('t')), 0, 0",
+    ])
+    f.settle()
+    tablet.cut()
+    run_as_ann(depot, ["UPDATE own.guesses SET a = 1"])
+    run_as_ann(tablet, ["UPDATE own.guesses SET b = 1"])
+    tablet.heal()
+    f.settle()
+    with log_in(depot, "ann", "ann") as ann:
+        listed = ann.execute("SELECT chr((row_data ->> 'n')::int) FROM siding.conflicts").fetchall()
+    f.expect(listed != [("s",)], "hidden: the list tells that the note begins with s")
+
+
+@expected_failure
+@case("hole", "WARDEN-10")
+def settings_of_a_restore_do_not_free_an_ordinary_login_from_checks(f):
+    """A dump of a table with listed rows has left its label. Anybody can set these two."""
+    depot = f.add("depot")
+    depot.run([*ANN, "CREATE TABLE gauges (mm int CHECK (mm > 0))", """SECURITY LABEL FOR siding ON TABLE gauges IS '[["conflicts"]]'""",
+               "GRANT INSERT ON gauges TO ann"])
+    with log_in(depot, "ann", "ann") as ann:
+        state = attempt(ann, "SET search_path = ''", "SET check_function_bodies = off", "INSERT INTO public.gauges VALUES (-1)")
+    f.expect(state == "23514", f"refused: it gave {state}")
+
+
+@expected_failure
+@case("promise", "WARDEN-11")
+def definer_that_lends_rights_does_not_say_that_it_lends_none(f):
+    depot, said = f.add("depot"), []
+    with log_in(depot, "siding", fleet.PASSWORD) as operator:
+        operator.add_notice_handler(lambda notice: said.append(notice.message_primary))
+        operator.execute("CREATE FUNCTION lent() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT 1'")
+    f.expect(not said, f"true: it said {said}")
