@@ -1,5 +1,7 @@
 """An ordinary login stays within what it was granted, also where roles meet materialized views, merges, the history and an upgrade."""
 
+import subprocess
+
 import fleet
 from rig import case, expected_failure, until
 from steps_security import WRITER, attempt, log_in
@@ -185,3 +187,19 @@ def definer_that_lends_rights_does_not_say_that_it_lends_none(f):
         operator.add_notice_handler(lambda notice: said.append(notice.message_primary))
         operator.execute("CREATE FUNCTION lent() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT 1'")
     f.expect(not said, f"true: it said {said}")
+
+
+@expected_failure
+@case("hole", "WARDEN-12")
+def restored_definer_whose_owner_is_missing_is_no_superusers(f):
+    """No dump of 0.6.0 has roles. There the function had its caller's rights."""
+    old, new = f.add("old", previous=True), f.add("new")
+    old.run([*WRITER, *PAY])
+    with log_in(old, "app", "app") as app:
+        app.execute("CREATE FUNCTION wipe() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM public.pay'")
+    source, target = (f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{node.port}/siding" for node in (old, new))
+    dump = subprocess.run(["pg_dump", source], stdout=subprocess.PIPE, check=True).stdout
+    subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", target], input=dump, capture_output=True, check=True)
+    new.run(ANN)
+    with log_in(new, "ann", "ann") as ann:
+        f.expect((state := attempt(ann, "SELECT wipe()")) == "42501", f"refused: it gave {state}")

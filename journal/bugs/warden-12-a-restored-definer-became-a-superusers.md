@@ -1,0 +1,9 @@
+# WARDEN-12: a restored definer became a superuser's
+
+Found by an independent model-run check of [roles](../roles.md), before their release.
+
+**How it showed.** A dump of 0.6.0 was restored into a new fleet, and `psql` succeeded. A writer's `SECURITY DEFINER` function, which had run with its caller's rights, now ran as a superuser for every login.
+
+**Cause.** An owner that does not exist only gives a warning during a restore, so the function stayed with whoever restored it.
+
+**Tests.** `restored_definer_whose_owner_is_missing_is_no_superusers`.
