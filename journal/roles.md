@@ -33,3 +33,8 @@ a policy, and `ON CONFLICT DO UPDATE` checks the existing row before its `WHERE`
 ## Tests
 
 `cases_roles_differential.py` compares random statements with PostgreSQL, on a depot and on an offline tablet. `cases_roles.py` has what PostgreSQL cannot judge.
+
+Of PostgreSQL's own files, `privileges` matches in 81.5% of 1,124 statements, and `rowsecurity` in 74.3% of 1,097. Most of the rest need inheritance, partitions, operators or large objects.
+The second loses its session at a `COPY` into a table that inherits. Without that section it matches in 93.9% of 1,001.
+
+An independent check before the release found twelve holes, most of them where one role's code ran in another's session (`bugs/warden-*`).

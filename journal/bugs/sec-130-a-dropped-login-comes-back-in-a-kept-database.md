@@ -7,6 +7,6 @@ and wrote that over both sound spares.
 
 **Fix.** The roles are stored with a count of their changes, and a spare with a higher count wins (`Edition` in `sql/src/logins.rs`).
 
-**Test.** The case `dropped_login_comes_back_in_a_database_that_is_kept`.
+**Test.** The case `own_dropped_login_stays_away_from_a_database_that_is_kept`.
 
 **Cost.** The stored roles and the two spare files have that count at their end.

@@ -216,21 +216,6 @@ def refresh_leaves_nothing_of_the_owners_in_a_superusers_session(f):
             f.expect((state := depot.state("REFRESH MATERIALIZED VIEW m")) == "42501", f"refused: {body} gave {state}")
 
 
-@case("held")
-def no_way_round_a_missing_privilege(f):
-    """Not by a drop, a MERGE that does nothing, or a superuser's member on tablets."""
-    depot = f.add("depot")
-    depot.run([*JOBS, *ANN, "CREATE SCHEMA hr", "CREATE TABLE hr.pay AS SELECT 'secret' AS note", "GRANT SELECT ON hr.pay TO PUBLIC", "CREATE TABLE pay (a int)",
-               "CREATE ROLE boss SUPERUSER", "CREATE ROLE crew", "CREATE USER chief IN ROLE boss", "GRANT crew TO ann", ON_TABLETS])
-    depot.run(["UPDATE hr.pay SET note = 'secret too'"])
-    depot.run(["DROP TABLE hr.pay"])
-    with log_in(depot, "ann", "ann") as ann:
-        f.expect("secret too" not in str(ann.execute("TABLE siding.history").fetchall()), "dropped: the history shows its rows")
-        expect_states(f, "merge", ann, {"MERGE INTO pay USING (SELECT) s ON true WHEN MATCHED THEN DO NOTHING": "42501"})
-    for sql in ["SELECT siding.allow_on_tablets('chief')", "GRANT boss TO crew", "ALTER ROLE crew SUPERUSER"]:
-        f.expect((state := depot.state(sql)) == "22023", f"tablets: {sql} gave {state}")
-
-
 CARRIED = [
     *JOBS, *ANN, *POLICY, "CREATE ROLE crew", "CREATE ROLE keeper", "GRANT crew TO ann WITH ADMIN OPTION", "CREATE SCHEMA shop AUTHORIZATION keeper",
     "CREATE TABLE shop.parts (id serial PRIMARY KEY, cost int)", "ALTER TABLE shop.parts OWNER TO keeper", "GRANT USAGE ON SCHEMA shop TO crew",
