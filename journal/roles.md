@@ -38,3 +38,12 @@ Of PostgreSQL's own files, `privileges` matches in 81.5% of 1,124 statements, an
 The second loses its session at a `COPY` into a table that inherits. Without that section it matches in 93.9% of 1,001.
 
 An independent check before the release found twelve holes, most of them where one role's code ran in another's session (`bugs/warden-*`).
+These held in its model-run checks, as an ordinary login on real nodes:
+
+- About 300 written statements against PostgreSQL 15: column privileges, `COPY`, upserts, `MERGE`, views, definers, temporary objects, error details, and prepared statements and cursors across `SET ROLE` and `REVOKE`.
+  Beyond the holes, they differed in what is unsupported, in which statement refuses, and in the manual's limit on a cascade's triggers.
+- Under a policy, the conflicts, lost updates, history, removed rows, feed and attachments showed no hidden row. The calls for invites, scopes and features were refused. A table or a role that was made anew got nothing of its namesake's.
+- Logins and policies were right on a restored depot and tablet, on seeded nodes, and on a tablet that was promoted and demoted. So they were after two depots had each made their first role while apart.
+- Logins of 0.6.0 saw no verifier, before or after the feature was enabled.
+
+It did not cover kills, strict mode, regional depots or the import. `siding.fingerprint` gives every login a count of items, which no grant limits.
