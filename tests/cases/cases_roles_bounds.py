@@ -3,7 +3,7 @@
 import subprocess
 
 import fleet
-from rig import case, until
+from rig import case, expected_failure, until
 from steps_security import WRITER, attempt, log_in
 
 ANN = ["CREATE USER ann PASSWORD 'ann'", "CREATE SCHEMA own AUTHORIZATION ann", "SELECT siding.allow_on_tablets('ann')"]
@@ -191,3 +191,27 @@ def restored_definer_whose_owner_is_missing_is_no_superusers(f):
     new.run(ANN)
     with log_in(new, "ann", "ann") as ann:
         f.expect((state := attempt(ann, "SELECT wipe()")) == "42501", f"refused: it gave {state}")
+
+
+@expected_failure
+@case("hole", "WARDEN-13")
+def call_of_a_definer_does_not_free_an_ordinary_login_from_checks(f):
+    """The function has a setting of its own, so the session's are put back while its owner's rights are in force."""
+    depot = f.add("depot")
+    depot.run([*ANN, "CREATE TABLE gauges (mm int CHECK (mm > 0))", """SECURITY LABEL FOR siding ON TABLE gauges IS '[["conflicts"]]'""",
+               "GRANT INSERT ON gauges TO ann",
+               "CREATE FUNCTION lent() RETURNS int SECURITY DEFINER SET search_path = public LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'"])
+    with log_in(depot, "ann", "ann") as ann:
+        state = attempt(ann, "SET search_path = ''", "SET check_function_bodies = off", "SELECT public.lent(); INSERT INTO public.gauges VALUES (-1)")
+    f.expect(state == "23514", f"refused: it gave {state}")
+
+
+@expected_failure
+@case("promise", "WARDEN-14")
+def index_and_generated_column_may_compare_with_an_array_of_a_checked_domain(f):
+    """PostgreSQL and 0.6.0 take both, so their dumps have them."""
+    depot = f.add("depot")
+    depot.run(["CREATE FUNCTION is_short(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN length($1) < 5; END'",
+               "CREATE DOMAIN tag AS text CHECK (is_short(VALUE))", "CREATE TABLE notes (tags tag[])"])
+    for sql in "CREATE INDEX ON notes (tags) WHERE tags <> '{}'", "ALTER TABLE notes ADD is_bare bool GENERATED ALWAYS AS (tags = '{}') STORED":
+        f.expect((state := depot.state(sql)) is None, f"taken: {sql} gave {state}")
