@@ -198,7 +198,9 @@ impl Runner {
 
     /// Anybody can have the settings of a restore. They free from checks only in the role's own tables.
     pub fn limit_restoring(&self) {
-        let (authority, catalog) = (self.authority(), self.catalog());
+        // Not a definer's, which would outlast its function.
+        let authority = self.authority_of(Actor::Session(self.values().identity));
+        let catalog = self.catalog();
         let others = match authority.owns_everything() {
             true => Vec::new(),
             false => Vec::from_iter(
