@@ -329,7 +329,7 @@ These were read by a model that had written none of them.
 
 Three helpers of `cases_sync_releases.py` and `cases_history_authors.py` got a hook, by which `cases_upgrades_moves.py` upgrades their fleets halfway. No assertion changed, and a model that had not written the change agreed to it.
 
-## Five changed checks of 0.6.0 and 0.7.0
+## Changed checks of 0.6.0 and 0.7.0
 
 These verdicts are model-labelled. The model wrote none of the changes. It wrote the mends, which nobody else has read.
 
@@ -341,3 +341,6 @@ These verdicts are model-labelled. The model wrote none of the changes. It wrote
 | `two_depots_that_are_revoked_at_once_…` | Weaker. A crash or a mistyped name would have passed. | A refusal must be `55000`, or `42501` on the depot that has just been revoked. The list of nodes must then match the answers. |
 | `successor_with_the_same_name_…`, in place of `depot_that_revokes_itself_needs_its_own_word_too` | The old case was wrong, and its failure was no accident: it wanted a depot to revoke itself, which the product already refused. It also waited in vain for the founder to hear that the other's copy was in, which depots announce only beside regional ones. So the founder's refusal misleadingly calls it the last full depot. The new one is strict, but tests something else. | `depot_cannot_revoke_itself_even_if_all_is_safe` demands both refusals. |
 | READ-1's fix, `is_only_member` | Right, and stricter. It counts every node that the fleet has had, and its default keeps the file. The case only lost its expected failure. | Unchanged. `history_takes_nothing_of_a_nearly_full_disk` shows that a lone node still makes room. |
+| `write_other_scopes` in `thefts.rs` | Weaker by exactly a rule: a holder may delete its own row, under any of its ids. Every other row is forged as before, and the mate now always carries the claim, which is stricter. | Unchanged. It was read, and not run. |
+| `pgbench_rate` | Weaker. A run in which Siding finishes nothing now passes, with an honest 0. But one in which PostgreSQL does would have made the mean infinite. | That measure is left out of the report. |
+| `lost_move_takes_two_tablets_updates_and_children` | As strict. Only its set-up has changed, and it still demands the held batch. With a second backup after the move it fails with the same `waits: []`, so that cause fits. | Unchanged. It passed 12 times of 12. |

@@ -54,7 +54,10 @@ pub fn local(options: &Options, local: &LocalOptions) -> Result<Report> {
     let mut speeds = Vec::new();
     let mut record = |name: &str, [ours, theirs]: [f64; 2]| {
         eprintln!("{name}: {ours:.1} a second against PostgreSQL's {theirs:.1}");
-        speeds.push((name.to_owned(), ours / theirs));
+        // If PostgreSQL has finished nothing there is no ratio, and the mean would be infinite.
+        if theirs > 0.0 {
+            speeds.push((name.to_owned(), ours / theirs));
+        }
     };
 
     let load = |side: usize, target| -> Result<f64> {
