@@ -6,4 +6,6 @@ Found by an independent model-run check of the fix of [WARDEN-10](warden-10-anyb
 
 **Cause.** The tables that a role may restore were worked out at each change of a setting, for whoever's rights were in force. The function's settings are put back under its owner's.
 
+**Fix.** The bar goes by the session's role.
+
 **Tests.** `call_of_a_definer_does_not_free_an_ordinary_login_from_checks`.

@@ -7,4 +7,6 @@ A folder of 0.6.0 that had both opened and worked, but its dump could not be res
 
 **Cause.** That fix turns the literal into a cast from text, which runs with the statement and is not immutable.
 
+**Fix.** The empty array, which runs no check, is a constant again. Any other such literal is still refused there.
+
 **Tests.** `index_and_generated_column_may_compare_with_an_array_of_a_checked_domain`.

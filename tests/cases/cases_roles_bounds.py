@@ -3,7 +3,7 @@
 import subprocess
 
 import fleet
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_security import WRITER, attempt, log_in
 
 ANN = ["CREATE USER ann PASSWORD 'ann'", "CREATE SCHEMA own AUTHORIZATION ann", "SELECT siding.allow_on_tablets('ann')"]
@@ -193,7 +193,6 @@ def restored_definer_whose_owner_is_missing_is_no_superusers(f):
         f.expect((state := attempt(ann, "SELECT wipe()")) == "42501", f"refused: it gave {state}")
 
 
-@expected_failure
 @case("hole", "WARDEN-13")
 def call_of_a_definer_does_not_free_an_ordinary_login_from_checks(f):
     """The function has a setting of its own, so the session's are put back while its owner's rights are in force."""
@@ -206,7 +205,6 @@ def call_of_a_definer_does_not_free_an_ordinary_login_from_checks(f):
     f.expect(state == "23514", f"refused: it gave {state}")
 
 
-@expected_failure
 @case("promise", "WARDEN-14")
 def index_and_generated_column_may_compare_with_an_array_of_a_checked_domain(f):
     """PostgreSQL and 0.6.0 take both, so their dumps have them."""

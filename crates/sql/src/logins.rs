@@ -6,6 +6,8 @@ mod edition;
 mod secrets;
 mod verifier;
 
+pub use secrets::can_become_superuser;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

@@ -98,12 +98,6 @@ pub fn undefined_role(name: &str) -> Error {
     error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")
 }
 
-/// By `SET ROLE`, if it is none itself.
-pub fn can_become_superuser(rights: &Rights, role: RoleId) -> bool {
-    let mut roles = rights.roles_of(role, false).into_iter();
-    roles.any(|it| rights.has(it, Attribute::Superuser))
-}
-
 /// The error for what an upgraded fleet cannot do yet.
 pub fn needs_feature(what: &str) -> Error {
     let error = error!(

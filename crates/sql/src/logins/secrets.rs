@@ -49,10 +49,16 @@ impl Secret {
     }
 }
 
+/// By `SET ROLE`, if it is none itself.
+pub fn can_become_superuser(rights: &Rights, role: RoleId) -> bool {
+    let mut roles = rights.roles_of(role, false).into_iter();
+    roles.any(|it| rights.has(it, Attribute::Superuser))
+}
+
 pub fn may_log_in_on_tablets(rights: &Rights, role: RoleId) -> bool {
     rights.has(role, Attribute::OnTablets)
         && rights.has(role, Attribute::Login)
-        && !crate::roles::can_become_superuser(rights, role)
+        && !can_become_superuser(rights, role)
 }
 
 /// The published verifier of a role's present password.

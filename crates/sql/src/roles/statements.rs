@@ -303,7 +303,7 @@ impl Runner {
                 "role \"{name}\" is a member of role \"{member_name}\""
             );
         }
-        if super::can_become_superuser(&self.rights(), group) {
+        if crate::logins::can_become_superuser(&self.rights(), group) {
             self.check_off_tablets(member)?;
         }
         let old = self.membership(member, group);
@@ -356,7 +356,7 @@ impl Runner {
         let role = rights
             .role_named(name)
             .ok_or_else(|| undefined_role(name))?;
-        if is_allowed && super::can_become_superuser(&rights, role) {
+        if is_allowed && crate::logins::can_become_superuser(&rights, role) {
             return Err(superuser_on_tablets());
         } else if !is_fleets_role(role) {
             let error = error!(

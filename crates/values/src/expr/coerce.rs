@@ -49,7 +49,7 @@ impl Expr {
             // Whoever binds stored SQL may only be looking at the schema, and must not run its author's code.
             ExprKind::Constant(literal)
                 if self.ty.is_unknown()
-                    && !literal.0.is_null()
+                    && literal.0.as_str().is_some_and(|text| text != "{}")
                     && reading_calls_host(ty.base()) =>
             {
                 let text = Self::constant(literal.0.clone(), Type::TEXT);
