@@ -12,8 +12,8 @@ The promises' ids are the review's, and not those of docs/promises.md. `--case` 
 | [Tried and not reproduced](#tried-and-not-reproduced) | 12 |
 | [Shown to have no fix](#shown-to-have-no-fix) | 29 |
 | [No bug](#no-bug) | 19 |
-| [Open, with an expected failure](#open-with-an-expected-failure) | 30 |
-| [Open, no test](#open-no-test) | 68 |
+| [Open, with an expected failure](#open-with-an-expected-failure) | 31 |
+| [Open, no test](#open-no-test) | 67 |
 | [Not tried](#not-tried) | 32 |
 | All | 253 |
 
@@ -199,6 +199,7 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 | CHECK-2 | check | The check of work that passes a half was narrowed | Both narrowings are undone. 9 of 3,000 seeds then fail by a needless wait: `a_row_that_was_shared_long_ago_holds_nobody_back` (SYNC-500) |
 | B4, C20 | weaker | Moves hold batches, and fail regional reads | As LEFT-17 |
 | B8 | weaker | Some commits wait for a merge | As STRESS-3. The waits of large commits and DDL have no expected failure |
+| LEFT-4 | loss | Two losses were never listed | Fixed only where the two first meet: [first-meetings](first-meetings.md) |
 | SYNC-312 | wrong answer | A moved row shows old values until a repair | `nor_does_a_row_that_has_returned_to_an_earlier_scope` |
 | LIMIT-13 | limit | A transaction can show before what it read | `a_transaction_comes_after_what_it_read_in_another_scope` |
 | O6, O17 | default | Work can show before what it read | As LIMIT-13 |
@@ -209,7 +210,6 @@ These are known to happen, and no test fails for them. LEFT-29 is an exception: 
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
-| LEFT-4 | loss | Two losses were never listed | Fixed but for a scope that is being handed over: [first-meetings](first-meetings.md) |
 | SEC-45 | hole | A thief edits rows that it once held | It looks like honest offline work. A lapse of that right was not built: [SEC-45](bugs/sec-45-the-admitted-holes.md) |
 | SYNC-114 | hole | Newly scoped rows stay everywhere until all have answered | By design: [closing](closing.md) |
 | SEC-5, 6 | hole | A thief gets a new allowance through each node | [SEC-5](bugs/sec-5-stored-and-never-sent.md) |

@@ -3,35 +3,34 @@
 **Problem.** An update of 0.3.0 or earlier has no [edit](lost-updates.md), so any greater write removes it unlisted ([LEFT-4](bugs/left-4-lost-local-rows-were-not-listed.md)).
 That is the usual upgrade of a tablet that was away. The merge rule cannot change, since 0.6.0 must come to the same rows.
 
-**The rule.** A node gives each such update an edit as soon as it has it, and announces it again (`crdt/src/unmarked.rs`). It does that for its stored rows before it serves, and for an arriving one in the step that merges it.
-So none is dropped without a trace. The edit names the dot at which the update lay. A node that has had that dot and has no trace of it therefore knows that it was replaced under the old release, and writes the mark.
-The merge and sync know nothing of this. `Store::publish` only adds a batch of the node's own, and only for tables from before 0.4.0.
+**The rule.** A state that covers a write covers all that its writer had seen. So if some state has the greater write and does not cover the old update, that update is lost.
+The node that finds this commits the update again with an edit, just before the merge (`store/src/store/first_meetings.rs`). The state is its own if the update is arriving.
+If the winner is, it is the sender's, as the round's comparison and first batch show it. Nothing new is sent.
 
-| option | outcome |
+| option (all but the last only reasoned about) | outcome |
 | --- | --- |
-| Keep an update only if the heads prove that the winner had not seen it | Built first, in 36745f0b. A sender's heads are known only for a first batch, until a restart. So five forms were still lost, such as a winner in a live or relayed batch. It also made merges take turns. |
-| Give the edit only when the merge is about to beat the update | It sends far less. But an overwrite by 0.6.0 in a fleet that is in sync would be listed, and it lives inside the merge. |
-| Give it at each comparison, to what the peer lacks | Held batches and parcels merge with no comparison, and the first batch is made before it ends. |
-| Only a node's own undelivered updates, and all on depots | It misses a mate's value whose author is destroyed. 0.3.0 did not record whether a depot had those. |
-| Each upgraded node publishes its heads | Every node would get thousands of heads from each of thousands of tablets. |
-| Number the edit by its time | Heads of 0.1.0 and 0.2.0 have no times, and a copy does not say in which scope to look. |
-| **Give it at once, and number it by its dot** | **Chosen.** The options between were only reasoned about. |
+| Give every old update an edit at the upgrade | Each that an old write had replaced on purpose would be listed. |
+| Only the node's own undelivered ones | Exact, but it misses the depot's value that loses to a tablet's. |
+| Each upgraded node publishes its heads | Complete between old writes. But every node would get thousands of heads from each of thousands of tablets. |
+| Judge inside the merge | Two tablets' batches are joined before they meet the stored row. It would also slow every merge. |
+| Judge only an arriving update | The winner can overwrite the only copy before that is sent. |
+| Judge before the merge, by both sides' heads | **Chosen.** |
 
-**A wrong guess.** The first design rejected this one, because "each update that an old write had replaced on purpose would be listed". It is, but only until it reaches a node that has the replacement.
+**Wrong guesses.** A step's own manifest looked enough for the sender's heads. But it omits the lanes of earlier steps, so their values would have passed for unseen. All parts of the first batch now share one record.
+And we expected a broken link to lose any old value that a later batch had beaten. Twice it was listed all the same, probably because a resumed batch or a step still had it.
 
-**Cost.** Each node sends once every value that an old `UPDATE` left in its scopes, unless a peer's announcement came first. A merge that brings any reads those tables' rows twice.
-Every other batch has one more look at each cell. None of this was timed.
+**Cost.** A merge that brings old updates reads its rows twice, and such merges take turns. So does a first batch from a peer that lacks something which this node had under 0.3.0.
+Other merges only look at each update's cells once more, and each round copies the comparison's result. None of this was timed.
 
-**The limits, and their proofs.**
+**It errs towards an entry.** A value is listed although a third node had replaced it, if the two that meet do not have that write yet.
 
-- *A value that lost on a node of 0.6.0 or earlier.* That node drops it, and its heads cover both writes. They would be the same, with the same row, had the winner seen the value. Once every holder has merged, no copy is left.
-  `update_of_0_3_0_that_has_lost_under_0_6_0_is_not_listed`, and by hand `value_that_lost_under_0_3_0_is_not_listed`.
-- *An entry too many.* Those releases write no mark for such a value, and do not answer its announcement. So their overwrite looks the same whether or not they had seen it, and we list it.
-  `old_update_that_0_6_0_overwrites_apart_is_listed_all_the_same`. In sync they get the edit first, and then mark it as any other.
-- By reading, each copy that a move made gets its own edit, so a moved row can list a value twice. And a row that 0.4.0 to 0.6.0 gave a new id does not say which of its values were updates.
+**What is left.** The sender's heads are known only for a first batch, and only until a restart. If another batch beats the old value, and no copy of that ever reaches a node that has the winner, it is not listed.
+`value_that_0_3_0_wrote_is_listed_if_a_later_batch_beats_it_before_it_could_be_sent` is the expected failure. To close it, a node would keep on disk what each peer has acknowledged, and list whenever in doubt.
+By reading, these are missed too: a write of today's that lands during the judged merge, an old value that a change of type has converted, and a stored one that today's write beats on a node that did not itself come straight from 0.3.0.
 
-**What is left,** by reading. Nothing is written in a scope that a tablet has hidden to hand it over. Its old updates get their edits on the depot instead.
-One is lost if the tablet is given the scope back, and merges the winner, before it has delivered that update.
+**A second design, which was taken out** (4177cbd3). Each node gave every old update an edit as soon as it had it, numbered by its dot, and a node that had already replaced the value wrote the mark.
+That deleted all of sync's part here, passed its random fleet on 9 seeds, and left only a scope that is being handed over. But it lost a value that 0.6.0 lists: in `odd_fleet_of_0_1_0`, east's update of visit 29
+races with west's delete, and no `update_delete` entry is left, in either order of arrival. The cause was not traced. The rule that erases an edit's copies (`gc/leftovers.rs`) is a guess.
+This first design can only add an entry, so it stays until that is understood.
 
-**Tests.** `cases_upgrades_old_updates.py` runs in CI, on the saved fleet of 0.3.0, also by way of 0.6.0. `cases_upgrades_first_meetings.py` needs the binary of 0.3.0.
-Its random fleet demands exactly the unseen values, and passed on seeds 1 to 9.
+**Tests.** `cases_upgrades_first_meetings.py` needs the binary of 0.3.0. Its random fleet compares the list with what each node had seen.

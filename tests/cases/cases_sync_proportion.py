@@ -30,7 +30,7 @@ def rows_deleted_within_a_step_are_not_sent(f):
     backlog(f, lag=100)
 
 
-def reassign(f, change):
+def reassign(f, change, seconds=20):
     depot, tablet = f.pair("CREATE TABLE t (id int PRIMARY KEY, region int NOT NULL DEFAULT 1, note text)", SCOPED,
                            "INSERT INTO t (id, note) SELECT g, md5(g::text) FROM generate_series(1, 100000) g")
     tablet.cut()
@@ -40,7 +40,7 @@ def reassign(f, change):
     tablet.heal()
     f.require(f.sync() and tablet.one("SELECT count(*) FROM t") == 0, "set-up: the tablet has not changed its scope")
     # The old scope goes out of sight first, and is handed over afterwards.
-    until(lambda: link.stats()["up_offered"] - before >= 200_000, 20)
+    until(lambda: link.stats()["up_offered"] - before >= 200_000, seconds)
     sent = link.stats()["up_offered"] - before
     f.expect(sent < 200_000, f"in-proportion: a tablet that wrote nothing uploaded {sent} bytes")
 
@@ -48,7 +48,7 @@ def reassign(f, change):
 @expected_failure
 @case("promise", "STRESS-9")
 def reassigned_tablet_uploads_its_whole_old_scope(f):
-    reassign(f, "UPDATE t SET note = 'seen' WHERE id % 200 = 0")
+    reassign(f, "UPDATE t SET note = 'seen' WHERE id % 200 = 0", seconds=120)
 
 
 @case("held")

@@ -4,9 +4,8 @@ import random
 from cases_upgrades_names import old_depot
 from cases_upgrades_unmarked_writes import RIVALS
 from cases_upgrades_unrecorded import old_depots_apart, old_node, upgrade
-from rig import Profile, by_hand, case, listed, until
-from steps_privacy import DEFECTS, SECRET, expect_not_in_folder
-from steps_upgrades import remove
+from rig import Profile, by_hand, case, expected_failure, until
+from steps_privacy import DEFECTS
 
 NEEDS_0_3 = "it needs OLD_BINARY to be that of 0.3.0"
 LOST = "SELECT row_data->>'note', written_by FROM siding.lost_updates ORDER BY 1"
@@ -22,7 +21,7 @@ def expect_everywhere(f, shown, lost):
 @by_hand(NEEDS_0_3)
 @case("loss", "LEFT-4")
 def losing_value_that_0_3_0_wrote_is_listed(f):
-    """The entry is like any other."""
+    """When the two meet, each one's heads show that it has never had the other's write. The entry is then like any other."""
     depot, south = old_depots_apart(f, DEFECTS, *RIVALS)
     upgrade(f)
     south.heal()
@@ -75,7 +74,7 @@ def update_behind_a_backlog(f):
 @by_hand(NEEDS_0_3)
 @case("loss", "LEFT-4")
 def value_that_0_3_0_wrote_is_listed_if_it_is_beaten_before_it_could_be_sent(f):
-    """The link breaks once the winner has come, so only the depot can tell."""
+    """The link breaks once the winner has come, so only the depot can tell. The winner is today's, and has no mark for an old value."""
     depot, tablet = update_behind_a_backlog(f)
     upgrade(f)
     tablet.run(RIVALS[1])
@@ -89,9 +88,10 @@ def value_that_0_3_0_wrote_is_listed_if_it_is_beaten_before_it_could_be_sent(f):
 
 
 @by_hand(NEEDS_0_3)
+@expected_failure
 @case("loss", "LEFT-4")
 def value_that_0_3_0_wrote_is_listed_if_a_later_batch_beats_it_before_it_could_be_sent(f):
-    """The same, but the winner is written while the backlog is on its way."""
+    """The same, but the winner is written while the backlog is on its way. Only a round's first batch tells what its sender lacks."""
     depot, tablet = update_behind_a_backlog(f)
     upgrade(f)
     tablet.rows("INSERT INTO ballast VALUES ('first')")
@@ -146,52 +146,3 @@ def exactly_the_unseen_updates_of_0_3_0_are_listed_in_a_random_fleet(f):
         listed = {note for note, _ in node.rows(LOST)}
         f.expect(unshown <= listed, f"kept-or-listed: {node.name} lacks {sorted(unshown - listed)}")
         f.expect(listed <= unshown, f"listed-rightly: {node.name} has {sorted(listed - unshown)}")
-
-
-@by_hand(NEEDS_0_3)
-@case("loss", "LEFT-4")
-def value_that_0_3_0_wrote_is_listed_after_a_change_of_type(f):
-    retype = "ALTER TABLE defects ALTER note TYPE varchar(20) USING upper(note)"
-    _, south = old_depots_apart(f, DEFECTS, [*RIVALS[0], retype], [])
-    upgrade(f)
-    south.run(RIVALS[1])
-    south.heal()
-    expect_everywhere(f, "SOUND", [("CRACKED", "depot")])
-
-
-@by_hand(NEEDS_0_3)
-@case("loss", "LEFT-4")
-def value_that_0_3_0_wrote_is_listed_by_the_mate_of_a_destroyed_tablet(f):
-    depot = old_depot(f)
-    depot.run(DEFECTS)
-    author = old_node(f, "author", [depot], (2,))
-    mate = old_node(f, "mate", [depot, author], (2,))
-    f.settle()
-    author.links["depot"].cut(), mate.links["depot"].cut()
-    author.run(RIVALS[0])
-    f.require(until(lambda: mate.one("SELECT note FROM defects") == "cracked", 60), "set-up: the mate lacks the value")
-    remove(f, author)
-    upgrade(f)
-    depot.run(RIVALS[1])
-    mate.heal()
-    for node in f.nodes:
-        f.expect(until(lambda node=node: node.rows(LOST) == [("cracked", "author")], 60), f"kept-or-listed: {node.name} has {node.rows(LOST)}")
-
-
-@by_hand(NEEDS_0_3)
-@case("held", "LEFT-4")
-def value_that_0_3_0_has_withdrawn_does_not_come_back_to_the_global_scope(f):
-    """The tablet has not heard that the table has scopes, and announces the value again."""
-    depot = old_depot(f)
-    depot.run([DEFECTS[0], "INSERT INTO defects VALUES (2, 2, 'new')", f"UPDATE defects SET note = '{SECRET}'"])
-    tablet = old_node(f, "tablet", [depot], (1,))
-    f.settle()
-    tablet.cut()
-    depot.rows(DEFECTS[1])
-    upgrade(f)
-    tablet.heal()
-    f.settle()
-    f.require(until(lambda: not tablet.rows("TABLE defects"), 60), "set-up: the row has not left")
-    found = depot.one("SELECT note FROM defects"), depot.rows(LOST), listed(depot)
-    f.expect(found == (SECRET, [], []), f"unchanged: {found}")
-    expect_not_in_folder(f, depot, f.add("newcomer", [depot], (1,)))

@@ -19,7 +19,6 @@ pub mod rootless;
 pub mod stamp;
 pub mod successor;
 pub mod tombstone;
-pub mod unmarked;
 pub mod version_vector;
 
 pub use blob_reference::{BlobId, BlobRef};

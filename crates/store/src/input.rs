@@ -13,4 +13,5 @@ pub(crate) mod row_ids;
 pub(crate) mod successors;
 pub(crate) mod terms;
 pub(crate) mod undecided;
+pub(crate) mod unmarked;
 pub(crate) mod write_set;

@@ -296,6 +296,7 @@ impl Store {
             before_merge: OnceLock::new(),
             after_merge: OnceLock::new(),
             running_merges: Default::default(),
+            first_meetings: Default::default(),
             own_merges: AtomicU64::new(0),
             survey_turn: Mutex::default(),
             salvage_turn,

@@ -34,6 +34,9 @@ pub type Locals = BTreeMap<Vec<u8>, Vec<u8>>;
 /// The local record that asks the layer above to write what earlier releases left out of the rows.
 pub const ROWS_TO_MEND: &[u8] = b"rows to mend";
 
+/// The local record of how far each lane had come when the folder left 0.3.0 or an earlier release, whose updates have no edits.
+pub(crate) const UNMARKED_HEADS: &[u8] = b"store/unmarked heads";
+
 /// The node whose local records are upgraded.
 pub struct Owner<'a> {
     pub node: NodeId,
@@ -94,7 +97,7 @@ impl Format {
             format_4::upgrade_locals(locals, owner)?;
         }
         if self <= Self::Seven {
-            format_7::upgrade_locals(locals)?;
+            format_7::upgrade_locals(locals, owner)?;
         }
         if self <= Self::Nine {
             locals.insert(ROWS_TO_MEND.to_vec(), Vec::new());

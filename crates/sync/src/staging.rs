@@ -8,6 +8,7 @@
 pub(crate) mod called_off;
 mod earlier_protocols;
 pub(crate) mod files;
+pub(crate) mod first_batch;
 pub(crate) mod footing;
 pub(crate) mod head_allowance;
 mod held;

@@ -104,7 +104,6 @@ impl Database {
             let transaction = database.connect().begin(crate::Isolation::ReadCommitted);
             transaction.take_over_sequences(earlier)?;
         }
-        siding_store::mark_stored_updates(&database.store);
         if let Err(error) = earlier_releases::mend_rows(&database.store) {
             tracing::warn!(
                 "the rows of an earlier release will be looked through again at the next start: {error}"

@@ -13,8 +13,7 @@
 //! The column shows 'ok', as the latest write. 'mended' is alive and not shown, so it is lost. Containment is transitive,
 //! so keeping the cells that nothing ends is a join, and no node has to record what it saw meet.
 //!
-//! A cell with no edit, such as an insert's, is never lost: any greater write removes it. Early releases' updates are
-//! given theirs later (`unmarked.rs`).
+//! A cell with no edit, such as an insert's, is never lost: any greater write removes it.
 
 use std::cmp::Ordering;
 use std::num::NonZeroU16;

@@ -700,8 +700,7 @@ fn last_number(row: &Document, cell: &Cell) -> u32 {
 
 /// Whether the author of `cell` made an edit of its column just before, of which `old` has not heard.
 fn follows_unknown_edit(cell: &Cell, old: &Document, new: &Document) -> bool {
-    let numbered = cell.edit.filter(|edit| !edit.was_given_later());
-    let previous = numbered.map_or(0, |edit| edit.last.saturating_sub(1));
+    let previous = cell.edit.map_or(0, |edit| edit.last.saturating_sub(1));
     // Once marks have been dropped, an author counts on from the greatest number among them.
     previous > last_number(old, cell)
         && previous != old.last_dropped_number()

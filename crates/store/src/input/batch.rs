@@ -6,8 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use siding_blobs::References;
 use siding_crdt::{
-    Ceiling, Cell, ColumnId, Document, Dot, Item, Location, RowKey, ScopeId, ScopeSet, TableId,
-    VersionVector,
+    Ceiling, Cell, Document, Dot, Item, Location, RowKey, ScopeId, ScopeSet, VersionVector,
 };
 use siding_disk::{Error, Result};
 
@@ -16,6 +15,7 @@ use crate::input::changes::Changes;
 use crate::input::overlap::Extent;
 use crate::input::row_ids::RowIds;
 use crate::input::terms::LocalWrites;
+use crate::input::unmarked::{UnmarkedColumns, Witness};
 use crate::keys;
 use crate::rocks::deferred_compaction::Burst;
 
@@ -29,8 +29,7 @@ pub struct Batch {
     /// Of its items. Whole rows are only ever from one store.
     pub(crate) extent: Extent,
     pub(crate) references: References,
-    /// The columns in which it may bring [unmarked](siding_crdt::unmarked) updates.
-    pub(crate) old_updates: foldhash::HashSet<(TableId, ColumnId)>,
+    pub(crate) unmarked: UnmarkedColumns,
     pub(crate) clock: Arc<dyn Fn() -> u64 + Send + Sync>,
     pub(crate) burst: Arc<Burst>,
     pub(crate) row_ids: Arc<Mutex<RowIds>>,
@@ -62,6 +61,7 @@ impl Batch {
                 return Err(Error::Malformed("a row has no readable location"));
             }
         }
+        self.unmarked.note(key.table, &cells);
         self.scopes.insert(scope);
         self.extent.add(scope, place);
         self.add_change(key, Document::from_cells(cells))
@@ -86,31 +86,7 @@ impl Batch {
         self.add_change(key, document)
     }
 
-    /// Adds cells of this node's own making, which the merge is to give their places.
-    pub(crate) fn add_own(&mut self, key: RowKey, cells: Vec<Cell>) -> Result<()> {
-        if cells.is_empty() {
-            return Ok(());
-        }
-        self.scopes.extend(cells.iter().map(|cell| cell.scope));
-        self.changes.add(key, Document::from_cells(cells))
-    }
-
-    #[inline]
-    fn note_old_updates(&mut self, table: TableId, change: &Document) {
-        let root = change.cells().first();
-        let root = root.filter(|it| it.column == ColumnId::LOCATION);
-        let inserted = root.map(|it| it.version.time.micros);
-        for cell in change.all_cells() {
-            if Some(cell.version.time.micros) != inserted && cell.may_be_old_update() {
-                self.old_updates.insert((table, cell.column));
-            }
-        }
-    }
-
     fn add_change(&mut self, key: RowKey, change: Document) -> Result<()> {
-        if key.table >= TableId::FIRST_USER {
-            self.note_old_updates(key.table, &change);
-        }
         let series = key.row.series();
         let known = &mut self.foreign_series[series as usize % self.foreign_series.len()];
         if *known != Some(series) && !self.row_ids.lock().note_arrival(key) {
@@ -175,16 +151,14 @@ pub struct Publication {
     /// Whether it is to fail rather than leave a table [in doubt](crate::Snapshot::tables_in_doubt). The caller has found that it would
     /// not, but a client may move a row meanwhile.
     pub must_bring_no_doubt: bool,
+    /// What is known of the heads of the batches' senders.
+    pub witnesses: Vec<Witness>,
     /// Whether its heads are this node's own, and new. Like a commit, it is then refused in a hidden scope.
     pub(crate) is_reissue: bool,
     pub(crate) local: LocalWrites,
 }
 
 impl Publication {
-    pub(crate) fn changes_schema(&self) -> bool {
-        self.batches.iter().any(|it| it.changes.touch_schema())
-    }
-
     pub fn new(batches: Vec<Batch>, heads: VersionVector) -> Self {
         Self {
             batches,

@@ -44,11 +44,6 @@ pub trait Schema: Any + Send + Sync {
         Some(Vec::new())
     }
 
-    /// The tables that can have [unmarked](siding_crdt::unmarked) updates.
-    fn tables_from_before_edits(&self, _now: &Snapshot) -> Result<Vec<TableId>> {
-        Ok(Vec::new())
-    }
-
     /// Whether today's updates of this cell are kept if they lose.
     fn keeps_losing_updates(&self, _table: TableId, _column: ColumnId) -> bool {
         false

@@ -17,7 +17,6 @@ use crate::input::terms::{Source, Terms};
 use crate::size::Size;
 use crate::sort::run::Run;
 use crate::store::Store;
-use crate::store::unmarked_updates::{mark_arriving_updates, mark_stored_updates};
 use crate::store::upkeep::Upkeep;
 use crate::write::merge::Publisher;
 use crate::write::revisits::{apply_live_sets, hide, rows_gone_to, show_again};
@@ -71,7 +70,7 @@ impl Store {
             scopes: BTreeSet::new(),
             extent: Extent::default(),
             references: References::default(),
-            old_updates: Default::default(),
+            unmarked: Default::default(),
             clock: self.shared.options.clock.clone(),
             burst: self.shared.deferred_compaction.burst(),
             row_ids: self.row_ids.clone(),
@@ -83,7 +82,7 @@ impl Store {
     /// It takes no row lock, and a small publication does not wait for a large one, unless the rows that it
     /// touches here turn out to be many or huge.
     pub fn publish(&self, mut publication: Publication) -> Result<()> {
-        mark_arriving_updates(self, &mut publication)?;
+        let meeting = self.first_meetings.begin(self, &mut publication)?;
         let began = Instant::now();
         let first_note = self.next_note_number();
         let _running = self.running_merges.enter(began, self.snapshot().sequence());
@@ -96,7 +95,6 @@ impl Store {
         if let Some(before_merge) = self.before_merge.get() {
             before_merge(self, Preview(&mut publication.batches))?;
         }
-        let changes_schema = publication.changes_schema();
         let references = publication.take_references();
         let upkeep = Upkeep::begin(self, &publication)?;
 
@@ -106,10 +104,10 @@ impl Store {
         }
         upkeep.finish(&merged);
         merged?;
-
-        if changes_schema {
-            mark_stored_updates(self);
+        if let Some(meeting) = meeting {
+            meeting.finish(self.snapshot().sequence());
         }
+
         if returns_own_writes {
             self.own_merges.fetch_add(1, Ordering::AcqRel);
         }

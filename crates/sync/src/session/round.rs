@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use siding_crdt::{Feature, Level};
-use siding_store::{NodeId, NodeRole, ScopeSet, Snapshot, Store, without_hidden};
+use siding_store::{ComparedHeads, NodeId, NodeRole, ScopeSet, Snapshot, Store, without_hidden};
 
 use crate::authority::scopes_of_visitor;
 use crate::error::{Error, Result};
@@ -477,6 +477,11 @@ impl Round {
             let owed = owed.into_iter();
             let owed = owed.map(|(point, theirs)| ((point.scope, point.place.writer), theirs));
             let mut owed = BTreeMap::from_iter(owed);
+            self.receiver.first_batch.note_comparison(ComparedHeads {
+                sequence: shared.snapshot.sequence(),
+                scopes: self.scopes.clone(),
+                behind: owed.clone(),
+            });
             let mut resumed = VecDeque::new();
             if let Some(resumption) = self.resumption.take() {
                 resumption.correct(&mut owed, &shared.snapshot)?;

@@ -26,6 +26,7 @@ use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure, Fetch, StagedWrite};
 use crate::error::{Error, Result};
 use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
+use crate::staging::first_batch::FirstBatch;
 use crate::staging::footing::Footing;
 use crate::staging::late_edits::LateEdits;
 use crate::staging::moves::Signers;
@@ -292,6 +293,8 @@ pub(crate) struct Transfer {
     pub conditions: Arc<[Dependency]>,
     /// For a part of a tablet's backlog, until a restart.
     pub footing: Option<Arc<Footing>>,
+    /// For a part of a round's first batch, until a restart.
+    pub first_batch: Option<Arc<FirstBatch>>,
     pub requirements: Arc<Requirements>,
     /// The transfers that bring what was trimmed from it or from the batches before it, and their
     /// own sources.
@@ -356,6 +359,7 @@ impl Transfer {
             after: None,
             conditions: Arc::default(),
             footing: None,
+            first_batch: None,
             requirements: Arc::default(),
             sources: Vec::new(),
             is_large: false,

@@ -12,8 +12,9 @@ use siding_store::{
 use siding_values::Result;
 
 use super::transaction::masked_values;
-use crate::derive::{closing, early_objects};
+use crate::derive::closing;
 use crate::errors::from_store;
+use crate::ownership::records::has_link_of;
 use crate::portions::Portions;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Oid, Table, stored};
@@ -110,10 +111,13 @@ impl Mending {
 }
 
 impl Snapshot {
-    /// Whether a release before 0.4.0 created the object.
+    /// Whether a release before 0.4.0 created the object. Since then, each writer of definitions leaves a link.
     pub(crate) fn was_created_before_links(&self, oid: Oid) -> Result<bool> {
-        let early = early_objects::among(&self.stored, [oid]).map_err(from_store)?;
-        Ok(!early.is_empty())
+        let definition = self.stored.document(stored::key(oid)).map_err(from_store)?;
+        match definition.cell(stored::KIND) {
+            Some(creation) => Ok(!has_link_of(&self.stored, creation.version.author)?),
+            None => Ok(false),
+        }
     }
 
     /// Whether the body of `function` has been replaced, by another writer than the one that created `user`.

@@ -57,3 +57,13 @@ pub(super) fn write(writes: Vec<Write>, snapshot: &Snapshot, draft: &mut WriteSe
     }
     Ok(())
 }
+
+pub(crate) fn has_link_of(snapshot: &Snapshot, writer: siding_store::WriterId) -> Result<bool> {
+    for row in snapshot.rows(SCHEMA_LINKS).documents() {
+        let (_, link) = row.map_err(from_store)?;
+        if link.cells().iter().any(|it| it.version.author == writer) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}

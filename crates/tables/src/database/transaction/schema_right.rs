@@ -132,8 +132,7 @@ impl Transaction {
         else {
             return Ok(false);
         };
-        let linked = crate::derive::early_objects::writers_with_links(&stored);
-        Ok(!linked.map_err(crate::errors::from_store)?.contains(&writer))
+        crate::ownership::records::has_link_of(&stored, writer).map(|it| !it)
     }
 
     /// Has the check's commit list these in `siding.conflicts`.
