@@ -97,3 +97,24 @@ Ordinary transactions now cross scopes, so four open stalls were looked at. None
 ## Tests
 
 `--case ageing`, and `periods_come_and_go_with_nothing_lost_or_torn` in the simulation. `AGEING_WEEKS` lengthens the seeded run on real nodes.
+
+## An independent check
+
+A model that wrote none of this tried the manual's promises on real nodes (`--case ageing_met`). It found no loss and no wrong cell, and five bugs:
+
+| Bug | What the user sees |
+| --- | --- |
+| [BALLAST-1](bugs/ballast-1-undelivered-open-work-is-hidden.md) | An overdue tablet that meets only a mate hides its own undelivered open work. |
+| [BALLAST-2](bugs/ballast-2-open-work-is-read-only.md) | Open work is read-only until the head office has carried it. |
+| [BALLAST-3](bugs/ballast-3-a-dropped-column-brings-aged-rows-back.md) | To drop a column of a former `unless` brings aged rows back. |
+| [BALLAST-4](bugs/ballast-4-a-scope-that-comes-back-is-held.md) | A tablet that gets a scope back shows none of it until it is restarted. |
+| [BALLAST-5](bugs/ballast-5-a-reopened-row-waits-after-a-restore.md) | One reopened row is enough for a restore to need a release. |
+
+These held, each in one run: keys that are used again, and cascades to aged rows; changes of type, new keys, a new scope column and `DROP TABLE`; a longer `keep`; NULL, infinite and far times;
+late edits of rows that were deleted, carried or moved; large values through two carries and a depot's drop; strict nodes; a late tablet of 0.6.0; a head office that is lost, or restored from before the first rule;
+and a regional depot that was away while its periods were dropped.
+
+The seeded run was also given more faults: tablets that are reassigned, revoked and joined again, or restored; a regional depot that is restored, or loses a scope and gets it back; and kills during `siding.age_now()`.
+Seeds 1 to 6 had every cell right, once BALLAST-4 was ended by a restart. That variant is not kept.
+
+"A row that moves to another scope keeps its week" did not hold for a carried row. It went to the first open period, and its aged children with rules of their own came back with it.

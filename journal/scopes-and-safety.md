@@ -47,3 +47,11 @@ Of the seeds 2 to 17 of that case, all passed. 0.6.0 lost six rows in one of the
 
 Two older cases changed their result, because their depot now hid a scope that they needed it to drop. The expected failure of CORE-455 passed. In the other, placement gave the hidden scope back when
 its other holder stopped. Those cases, and others that are about a drop, now back the remaining holder up first.
+
+## A second reading of BUFFER-5
+
+A model that wrote none of this tried to make the old scope give the row up before the release, and could not. Each time the row came back with its attachment.
+
+- **Its period ages.** The regional depot was limited to no extra weeks, and 15 weeks passed with backups. It kept the period, since the head office had not applied the held batch.
+- **Its depot is replaced after the move.** The successor had not fetched the moved row's attachment. The old depot passed that on before it dropped the scope.
+- **Its depot is revoked after the move.** The call was refused for that attachment.
