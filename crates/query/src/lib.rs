@@ -14,6 +14,7 @@ mod execute;
 mod explain;
 mod host;
 mod memory;
+mod needs;
 mod plan;
 mod planner;
 mod row_file;
@@ -21,7 +22,10 @@ mod row_log;
 mod signature;
 mod statement;
 
-pub use bind::{Calls, Operators, column_name, columns_known_to, record_offset, row_type};
+pub use bind::{
+    Calls, Operators, column_name, columns_known_to, columns_of_policy, has_option, record_offset,
+    row_type,
+};
 pub use copying::flows::{Flows, Ingredients};
 pub use copying::totals::{Operand, Recipe, TotalFlows};
 pub use execute::Loader;
@@ -31,6 +35,7 @@ pub use host::{
     Event, Firing, Host, Relation, SumInRow, VirtualCursor, VirtualRead, VirtualRelation,
 };
 pub use memory::{Memory, MemoryPool, Reservation};
+pub use needs::{Needs, RelationNeeds, is_implied};
 pub use row_log::RowLog;
 pub use signature::{Command, OnAmbiguity, OutputColumn, Parameters, Variable};
 pub use statement::{Prepared, Rows, bind_expression, bind_new_expression};

@@ -33,8 +33,8 @@ mod time;
 
 pub use conflicts::lost_updates::{LostUpdateQuery, count_lost_updates};
 pub use conflicts::{
-    Conflict, Feed, FeedRow, HistoryRow, HistoryRows, MassDelete, RemovedQuery, RemovedRow,
-    mass_deletes, parse_transaction_id,
+    Conflict, Feed, FeedRow, FeedSight, HistoryRow, HistoryRows, MassDelete, RemovedQuery,
+    RemovedRow, mass_deletes, parse_transaction_id,
 };
 pub use database::Database;
 pub use database::connection::Connection;
@@ -56,5 +56,6 @@ pub use schema::catalog::{self, Catalog, Oid, Table};
 pub use schema::keys::KeyRange;
 pub use schema::large::{ATTACHMENT_BYTES, LARGE_VALUE_BYTES, is_stand_in};
 pub use schema::retention::Retention;
+pub use schema::rights;
 pub use schema::scopes::deciding_columns;
 pub use siding_store::{Portion, Reader, RowId, Store, count_stored_keys};

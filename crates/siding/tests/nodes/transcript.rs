@@ -85,6 +85,7 @@ pages!(
     the_manual_on_migrations: "migrations.md",
     the_manual_on_moving_in: "moving-in.md",
     the_manual_on_replication: "replication.md",
+    the_manual_on_roles: "roles.md",
     the_manual_on_schema: "schema.md",
     the_manual_on_ageing: "ageing.md",
     the_manual_on_scoping: "scoping.md",
