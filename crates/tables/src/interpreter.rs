@@ -27,9 +27,10 @@ pub trait Interpreter: Send + Sync {
     fn backed_up(&self, scope: ScopeId) -> Result<BTreeMap<WriterId, Seq>>;
 
     /// Evaluates a column's default under these settings, for a row from a node that did not know the
-    /// column.
+    /// column. It has the rights of the table's owner.
     fn default_value(
         &self,
+        table: u32,
         default: &Expr,
         settings: &Settings,
         interrupt: &Arc<Interrupt>,

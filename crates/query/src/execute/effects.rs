@@ -336,9 +336,9 @@ impl Effects {
         &mut self,
         host: &dyn Host,
         writer: &Writer,
-        old: &LockedRow,
-        new: &mut Vec<Value>,
+        (old, new): (&LockedRow, &mut Vec<Value>),
         set: SetColumns,
+        check: impl FnOnce(&[Value]) -> Result<()>,
     ) -> Result<bool> {
         host.transaction()
             .require_writable(&self.catalog, writer.table()?)?;
@@ -350,6 +350,7 @@ impl Effects {
         if !self.before_change(host, writer, old, new, &sums)? {
             return Ok(false);
         }
+        check(new)?;
         // A trigger's new total may be made from the old one in any way.
         let kept = totals
             .iter()
@@ -657,7 +658,7 @@ impl Effects {
                 by_action: &columns,
                 ..SetColumns::default()
             };
-            self.update(host, &writer, &child, &mut new, set)?;
+            self.update(host, &writer, (&child, &mut new), set, |_| Ok(()))?;
         }
         self.note_end(host, &writer);
         Ok(())
