@@ -1,7 +1,9 @@
-"""Fleets of two releases. The program poses as the next one if TEST_SIDING_RELEASE says so, and then has a feature for tests."""
+"""Features, and the nodes that are too old for them.
+
+The program poses as the next release if TEST_SIDING_RELEASE says so, and then has a feature for tests. That shows today's as the older side.
+"""
 import json
 import subprocess
-import time
 
 from cases_delivery import add_hub, back_up
 from cases_safety import becomes_safe
@@ -12,7 +14,9 @@ from steps_store import log
 
 SCHEMA = [TABLE, SCOPE, ATTACH]
 FEATURES = "SELECT name, is_enabled, waiting_for FROM siding.features WHERE name = 'test_feature'"
+STATES = "SELECT DISTINCT is_enabled, waiting_for FROM siding.features"
 ENABLE = "SELECT siding.enable_feature('test_feature')"
+ENABLE_ALL = "SELECT siding.enable_feature(name) FROM siding.features"
 FIRST_USE = "SELECT siding.use_test_feature()"
 # It only bounds a failure.
 PATIENCE = 40
@@ -20,9 +24,8 @@ PATIENCE = 40
 
 def upgrade(*nodes, release="next", wait=True):
     for node in nodes:
-        node.stop()
         node.env["TEST_SIDING_RELEASE"] = release
-        node.start(wait)
+        node.upgrade(wait)
 
 
 def comes_to(f, node, sql, wanted):
@@ -35,7 +38,7 @@ def waits_for(f, node, *names, is_enabled=False):
 
 
 def siding(f, *words):
-    return subprocess.run([f.opts.bin, *map(str, words)], capture_output=True, text=True, check=False)
+    return subprocess.run(f.command(*words), capture_output=True, text=True, check=False)
 
 
 def status(f, node):
@@ -50,10 +53,10 @@ def delivers(f, tablet, depot, keys):
 
 
 def is_too_old_and_delivers(f, tablet, office, *others):
-    """The tablet returns after the feature was enabled. It delivers and gets nothing, and catches up once it is upgraded."""
+    """The tablet, of the previous release, returns after the features were enabled. It delivers and gets nothing, and catches up once it is upgraded."""
     go_offline(tablet)
     take(tablet, [1, 2])
-    office.rows(ENABLE)
+    office.rows(ENABLE_ALL)
     office.rows("INSERT INTO photos (id, region) VALUES (100, 1)")
     for node in others:
         comes_to(f, node, "SELECT count(*) FROM photos WHERE id = 100", [("1",)])
@@ -62,7 +65,7 @@ def is_too_old_and_delivers(f, tablet, office, *others):
     f.expect(read(office, 1) == digest(1), f"delivers: {read(office, 1)}")
     back_up(f, office)
     becomes_safe(f, tablet, "although it is too old")
-    comes_to(f, tablet, FEATURES, [("test_feature", "t", "{tablet}")])
+    comes_to(f, tablet, STATES, [("t", "{tablet}")])
     f.expect("must be upgraded" in str(errors(tablet)), f"says so: {errors(tablet)}")
     f.expect(until(lambda: "must be upgraded" in log(tablet), PATIENCE), "says so: the log does not")
     f.expect(status(f, tablet)["node"]["needs_upgrade"], "says so: the status does not")
@@ -70,7 +73,7 @@ def is_too_old_and_delivers(f, tablet, office, *others):
     f.expect(tablet.one("SELECT sum(rows_received) FROM siding.peers") == 0, "receives no rows: some have come")
     upgrade(tablet)
     comes_to(f, tablet, "SELECT count(*) FROM photos", [("5",)])
-    waits_for(f, office, is_enabled=True)
+    comes_to(f, office, STATES, [("t", "{}")])
     f.expect(not status(f, tablet)["node"]["needs_upgrade"], "says so: even after the upgrade")
     f.sync()
     f.sound()
@@ -122,6 +125,7 @@ def first_use_of_a_feature_waits_for_every_member(f):
 
 @case("held")
 def tablet_that_is_too_old_delivers_directly(f):
+    f.adds_previous = True
     depot, tablet = f.pair(*SCHEMA)
     upgrade(depot)
     is_too_old_and_delivers(f, tablet, depot)
@@ -129,6 +133,7 @@ def tablet_that_is_too_old_delivers_directly(f):
 
 @case("held")
 def tablet_that_is_too_old_delivers_through_a_mate(f):
+    f.adds_previous = True
     depot = f.add("depot")
     depot.run(SCHEMA)
     mate = add_hub(f, "mate", depot, [depot], (1,))
@@ -140,6 +145,7 @@ def tablet_that_is_too_old_delivers_through_a_mate(f):
 
 @case("held")
 def tablet_that_is_too_old_delivers_through_a_regional_depot(f):
+    f.adds_previous = True
     office = head_office(f, *SCHEMA)
     north = regional(f, "north", office, [1])
     tablet = tablet_of(f, "tablet", office, [north], [1])
@@ -273,21 +279,6 @@ def strict_writer_sends_nothing_to_a_depot_that_is_too_old(f):
     upgrade(depot)
     f.settle()
     take(strict, [2])
-    f.sound()
-
-
-@case("held")
-def depot_that_is_upgrading_keeps_its_scopes(f):
-    """It stays away for several times absent_after. Once it has been left too old, its copies are made elsewhere."""
-    office = head_office(f, *JOBS)
-    depots = [regional(f, name, office, [scope]) for name, scope in [("north", 1), ("south", 2)]]
-    north = depots[0]
-    office.rows("SELECT siding.set_copies(1, absent_after => '8 seconds')")
-    f.require(until(lambda: is_placed(office, [1, 2], 1), PATIENCE), "placed: never")
-    upgrade(north, release="upgrading")
-    time.sleep(20)
-    states = "SELECT depot, state FROM siding.placement WHERE scope = '1'"
-    f.expect(answer(office, states) == [("north", "complete")], f"kept: {answer(office, states)}; {errors(office)}")
     f.sound()
 
 

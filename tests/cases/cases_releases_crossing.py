@@ -3,6 +3,7 @@ import random
 import time
 
 from cases_delivery import add_hub
+from cases_releases import ENABLE_ALL
 from cases_safety import becomes_safe
 from cases_sync_urgent import BACKLOG, CRAWLING, URGENT
 from rig import LAN, Profile, answer, case, connect, errors, until
@@ -267,9 +268,8 @@ def contend(node, rng, keys):
     return len(batch)
 
 
-@case("held")
-def fleet_is_upgraded_in_any_order_under_load(f):
-    """Nodes contend for rows, go offline and are killed, while they are upgraded. After each upgrade the releases agree with no repair."""
+def upgrade_under_load(f, enables_features):
+    """Nodes contend for rows, go offline and are killed, while they are upgraded in any order."""
     rng, keys, photos, rows = random.Random(f.opts.seed), iter(range(10**9)), [], 0
     f.adds_previous = True
     office = head_office(f, *SCHEMA, "SELECT siding.set_priority('photos', 'urgent', 'id % 5 = 0')",
@@ -281,7 +281,10 @@ def fleet_is_upgraded_in_any_order_under_load(f):
     tablet_of(f, "far", office, [mate], [1])
     tablet_of(f, "near", office, [north, office], [1, 2])
     f.settle()
-    for step in rng.sample(f.nodes, len(f.nodes)):
+    order, has_too_old = rng.sample(f.nodes, len(f.nodes)), False
+    if enables_features:
+        order.sort(key=lambda node: node is not office and rng.random() < 0.7)
+    for step in order:
         for node in f.nodes:
             if rng.random() < 0.4:
                 node.cut()
@@ -292,9 +295,24 @@ def fleet_is_upgraded_in_any_order_under_load(f):
         if rng.random() < 0.5:
             step.kill()
         step.upgrade()
+        if enables_features and step is office:
+            office.rows(ENABLE_ALL)
+            has_too_old = True
         for node in f.nodes:
             node.heal(LAN)
-        end_alike(f)
+        if not has_too_old or step is order[-1]:
+            end_alike(f)
     comes_to(f, "kept", office, "SELECT count(*) FROM photos", [(str(rows),)])
     for key in photos:
         f.expect(until(lambda key=key: read(office, key) == digest(key), PATIENCE), f"photograph: {key} is {read(office, key)}")
+
+
+@case("held")
+def releases_agree_after_each_upgrade_under_load(f):
+    upgrade_under_load(f, enables_features=False)
+
+
+@case("held")
+def features_come_in_the_middle_of_an_upgrade_under_load(f):
+    """Nothing is lost of what the nodes write while they are too old."""
+    upgrade_under_load(f, enables_features=True)

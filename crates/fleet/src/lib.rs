@@ -42,6 +42,7 @@ pub use port::Port;
 pub use postgresql::Postgres;
 pub use process::{Usage, WakeUps, wait_until};
 pub use proxy::Proxy;
+pub use release::previous_binary;
 pub use siding_platform::process::raise_open_file_limit;
 pub use small_disk::SmallDisk;
 pub use throttle::Throttle;

@@ -115,9 +115,14 @@ pub struct NodeBuilder {
 impl NodeBuilder {
     /// Runs the previous release, until it is [upgraded](Node::upgrade). That release cannot join a fleet
     /// that today's has founded, which has today's features.
-    pub fn previous_release(mut self) -> Result<Self> {
-        self.binary = release::previous_binary()?;
-        Ok(self)
+    pub fn previous_release(self) -> Result<Self> {
+        Ok(self.binary(release::previous_binary()?))
+    }
+
+    /// Runs another program than the fleet's.
+    pub fn binary(mut self, binary: impl Into<PathBuf>) -> Self {
+        self.binary = binary.into();
+        self
     }
 
     /// Runs the fleet's own program, as it does at first.

@@ -7,7 +7,8 @@ use anyhow::{Context, Result};
 /// It names a ready program, in place of the one that `scripts/releases previous` builds.
 pub(crate) const VARIABLE: &str = "SIDING_PREVIOUS";
 
-pub(crate) fn previous_binary() -> Result<PathBuf> {
+/// Fails if it has not been built.
+pub fn previous_binary() -> Result<PathBuf> {
     let built = || Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/releases/previous");
     let path = std::env::var_os(VARIABLE).map_or_else(built, PathBuf::from);
     path.canonicalize().with_context(|| {

@@ -49,8 +49,8 @@ pub use fairness::{FairnessOptions, fairness};
 pub use fallback::{FallbackOptions, fallback};
 pub use fleet::{FleetOptions, fleet};
 pub use group::{
-    FailoverOptions, GroupOptions, HotspotOptions, failover, shift_end, split_depots, week_end,
-    yard,
+    FailoverOptions, GroupOptions, HotspotOptions, ReleaseOptions, failover, shift_end,
+    split_depots, week_end, yard,
 };
 pub use hosts::HostOptions;
 pub use idle::idle;

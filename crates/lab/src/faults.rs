@@ -63,6 +63,9 @@ pub struct Options {
     /// Only these faults. Default: all.
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<Fault>,
+    /// Start the founder and half of the other nodes with the previous release, and upgrade most of them in mid-run.
+    #[arg(long)]
+    pub mixed: bool,
     /// How long nodes have to agree after the last write.
     #[arg(long, default_value_t = PROMISED_SECONDS)]
     pub limit_seconds: u64,
@@ -115,7 +118,7 @@ fn run_own_fleet(options: &Options, seed: u64, folder: &Path, recorder: Recorder
         &options.binary,
         folder,
         options.nodes,
-        Style::of(seed),
+        Style::of(seed, options.mixed),
         seed,
     )?;
     let urls = fleet

@@ -139,6 +139,7 @@ impl Plot {
                         link_scale: None,
                         device: Default::default(),
                         crews: Default::default(),
+                        releases: Default::default(),
                         regions: None,
                         hosts,
                     },

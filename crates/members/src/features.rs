@@ -21,21 +21,18 @@ const FEATURES: &[(&str, Level)] = &[(TEST_FEATURE, Level::TEST)];
 
 /// The later release that a test has this process pose as.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Pose {
+enum Pose {
     /// It syncs with this one.
     Next,
-    /// The same, while it converts its folder.
-    Upgrading,
     /// It no longer syncs with this one.
     Distant,
 }
 
 impl Pose {
-    pub fn of_this_process() -> Option<Self> {
+    fn of_this_process() -> Option<Self> {
         static POSE: LazyLock<Option<Pose>> =
             LazyLock::new(|| match &*std::env::var("TEST_SIDING_RELEASE").ok()? {
                 "next" => Some(Pose::Next),
-                "upgrading" => Some(Pose::Upgrading),
                 "distant" => Some(Pose::Distant),
                 _ => None,
             });
@@ -48,7 +45,7 @@ pub fn own_levels() -> Levels {
     let (own, newest) = (Levels::THIS_RELEASE, Level::TEST);
     match Pose::of_this_process() {
         None => own,
-        Some(Pose::Next | Pose::Upgrading) => Levels { newest, ..own },
+        Some(Pose::Next) => Levels { newest, ..own },
         Some(Pose::Distant) => Levels {
             oldest: newest,
             newest,
@@ -87,6 +84,12 @@ impl Roster {
             features.extend(Feature::stated_in(key, document.cells()));
         }
         Ok(features)
+    }
+
+    /// Whether `node` is too old for one of those, and so is sent no rows.
+    pub fn is_too_old(&self, node: NodeId) -> Result<bool> {
+        let level = self.member(node)?.map_or(Level::FIRST, |it| it.level);
+        Ok(self.features()?.iter().any(|it| it.level > level))
     }
 }
 
@@ -150,8 +153,8 @@ impl Membership {
         self.members_below(feature.level)
     }
 
-    /// `None` if it is enabled already.
-    fn feature_to_enable(&self, name: &str) -> Result<Option<Feature>> {
+    /// `None` if it is enabled already. Fails if this node may not enable it.
+    pub fn feature_to_enable(&self, name: &str) -> Result<Option<Feature>> {
         let feature = known_features().find(|it| it.name == name);
         let feature = feature.ok_or_else(|| Error::UnknownFeature(name.to_owned()))?;
         if self.features()?.contains(&feature) {

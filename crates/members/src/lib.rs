@@ -49,7 +49,7 @@ pub use depot::{CopyPolicy, Depot, DepotState, StatedPolicy};
 pub use directory::Directory;
 pub use error::{Error, Result};
 pub use expulsion::Expulsion;
-pub use features::{Pose, TEST_FEATURE, check_features, known_features, own_levels};
+pub use features::{TEST_FEATURE, check_features, known_features, own_levels};
 pub use head_office::LastFullDepot;
 pub use invite::Invite;
 pub use lapse::Relinquishment;

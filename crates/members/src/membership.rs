@@ -16,7 +16,7 @@ use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
 use crate::depot::{CopyPolicy, StatedPolicy};
 use crate::directory::Directory;
-use crate::features::{KeptFeatures, known_features};
+use crate::features::{KeptFeatures, known_features, own_levels};
 use crate::head_office::LastFullDepot;
 use crate::lapse::{Relinquishment, Standing};
 use crate::latecomers::admission_column;
@@ -115,6 +115,7 @@ impl Membership {
         self.store.enrol(fleet, Scopes::Everything.holdings())?;
         let mut change = Change::default();
         change.enrol(&certificate, Kind::Vouched);
+        change.replace(node, layout::LEVEL, &own_levels().newest);
         known_features().for_each(|feature| change.enable(&feature));
         change.enrolment = Some(Enrolment {
             certificate,

@@ -50,7 +50,7 @@ pub struct Hello {
     pub levels: Levels,
     /// See [`Store::incarnation`](siding_store::Store::incarnation).
     pub incarnation: u64,
-    /// Whether the sender started on a full disk, and could not count this run. Its next run then has the same
+    /// Whether the sender could not count this run, as on a full disk. Its next run then has the same
     /// number, so this one is not remembered.
     pub is_read_only: bool,
     /// Whether the sender has yet to get its first copy.
@@ -103,7 +103,7 @@ pub enum Rejection {
         Feature::list(.0)
     )]
     TooOldToJoin(Vec<Feature>),
-    /// From the next release, which answers so while it converts its folder.
+    /// From a depot that is converting its folder (`upgrading.rs`).
     #[error("the refusing node is being upgraded, and will sync when that is done")]
     Upgrading,
     /// In place of a [`Refusal::Revoked`], and with what that would have had.

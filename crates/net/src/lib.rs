@@ -30,6 +30,7 @@ mod release;
 mod reserve;
 mod signal;
 mod strict;
+mod upgrading;
 mod vouching;
 
 pub use config::Config;
@@ -52,4 +53,5 @@ pub use siding_sync::blobs::{
 pub use siding_sync::strict::Strict;
 pub use siding_transport as transport;
 pub use strict::InDoubt;
+pub use upgrading::UpgradeAnnouncement;
 pub use vouching::Risk;

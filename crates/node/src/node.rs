@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use parking_lot::{Condvar, Mutex};
-use siding_net::Network;
+use siding_net::{Network, UpgradeAnnouncement};
 use siding_store::Store;
 
 use crate::configuration::{check_tls_options, network_config, store_options};
 use crate::login::Password;
-use crate::opening::open_store;
+use crate::opening::open_store_announcing;
 use crate::parts::{Parts, Ports};
 use crate::settings::Settings;
 use crate::{damage, wiping};
@@ -95,9 +95,11 @@ impl Node {
     }
 
     fn run_once(&self, ports: &Ports, on_start: impl Fn(SocketAddr)) -> Result<()> {
-        let store = open_store(&self.settings.data, store_options(&self.settings))?;
+        let (folder, options) = (&self.settings.data, store_options(&self.settings));
+        let (store, announcement) =
+            open_store_announcing(folder, options, &self.network_config()?)?;
         let mut is_wiped = false;
-        let outcome = match self.start(&store, ports) {
+        let outcome = match self.start(&store, announcement, ports) {
             Ok(parts) => {
                 let outcome = self.serve(&store, &parts, ports.sql.local_addr()?, on_start);
                 let network = parts.network.clone();
@@ -143,10 +145,27 @@ impl Node {
         }
     }
 
-    fn start(&self, store: &Arc<Store>, ports: &Ports) -> Result<Parts> {
+    fn network_config(&self) -> Result<siding_net::Config> {
         let mut config = network_config(&self.settings)?;
         config.is_suspended = self.shared.state.lock().is_suspended;
-        Parts::start(store, config, &self.settings, &self.password, ports)
+        Ok(config)
+    }
+
+    fn start(
+        &self,
+        store: &Arc<Store>,
+        announcement: Option<UpgradeAnnouncement>,
+        ports: &Ports,
+    ) -> Result<Parts> {
+        let config = self.network_config()?;
+        Parts::start(
+            store,
+            config,
+            announcement,
+            &self.settings,
+            &self.password,
+            ports,
+        )
     }
 
     /// Returns when this run should end.

@@ -7,7 +7,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use siding_net::Network;
+use siding_net::{Network, UpgradeAnnouncement};
 use siding_sql::Engine;
 use siding_status::{Serving, Sources, Watcher};
 use siding_store::Store;
@@ -58,6 +58,7 @@ impl Parts {
     pub fn start(
         store: &Arc<Store>,
         network_config: siding_net::Config,
+        announcement: Option<UpgradeAnnouncement>,
         settings: &Settings,
         password: &Password,
         ports: &Ports,
@@ -68,6 +69,8 @@ impl Parts {
         if network_config.listen.is_some() || !network_config.peers.is_empty() {
             database.expect_peers();
         }
+        // It has the ports.
+        drop(announcement);
         let network = Arc::new(Network::start(store.clone(), network_config)?);
         let shares = Shares::new(
             megabytes(settings.cache_mb),

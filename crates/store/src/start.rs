@@ -2,7 +2,7 @@
 
 pub(crate) mod format_2;
 pub(crate) mod progress;
-mod upgrade;
+pub(crate) mod upgrade;
 
 use std::ops::Bound;
 use std::path::Path;
@@ -205,7 +205,7 @@ impl Store {
     /// Opens or creates the store in `folder`. `schema` is the schema of no documents, and evolves with the stored ones.
     /// A new store holds everything, in a fleet of its own. An earlier release's folder is upgraded first.
     pub fn open(folder: &Path, options: Options, schema: Arc<dyn Schema>) -> Result<Self> {
-        upgrade_folder(folder, &options, &schema)?;
+        upgrade_folder(folder, &options, &schema, |_| ())?;
         for remedy in [LIMPING, CONDEMNED] {
             match Self::open_as_it_is(Folder::open(folder)?, options.clone(), schema.clone()) {
                 Err(Error::Damaged(reason)) => {

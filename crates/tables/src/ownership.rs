@@ -317,8 +317,15 @@ impl Ownership {
                 !lineage.may_lack_work || taken_by.is_some_and(|it| it == lineage.id.to_be_bytes());
         }
         let chain: Chain = records::read(snapshot)?;
+        let mut too_old = Vec::new();
+        for request in chain.requests.values() {
+            if roster.is_too_old(request.node).map_err(from_members)? {
+                too_old.push(request.node);
+            }
+        }
         let view = View {
             chain: &chain,
+            too_old: &too_old,
             schema: catalog_of(snapshot).digest(),
             heirs,
             may_be_behind: has_other_depot && !state.is_current,

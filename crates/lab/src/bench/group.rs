@@ -5,6 +5,7 @@ mod hotspots;
 mod latecomer;
 mod offline;
 mod outcome;
+mod releases;
 mod stragglers;
 mod trouble;
 
@@ -23,6 +24,7 @@ use crate::parallel;
 pub use hotspots::HotspotOptions;
 use hotspots::Hotspots;
 use outcome::Outcome;
+pub use releases::ReleaseOptions;
 use stragglers::Pace;
 use trouble::{Arrival, Trouble};
 
@@ -56,6 +58,8 @@ pub struct GroupOptions {
     pub device: DeviceOptions,
     #[command(flatten)]
     pub crews: HotspotOptions,
+    #[command(flatten)]
+    pub releases: ReleaseOptions,
     /// The first host has the first depot, the last hosts any others, and each of the rest the tablets of some regions.
     #[command(flatten)]
     pub hosts: HostOptions,
@@ -177,7 +181,7 @@ impl<'a> Run<'a> {
         let hosts = &Hosts::meet(&self.group.hosts)?;
         let (mut share, (digest, arrivals)) = Share::start_after(
             hosts,
-            self.options,
+            &self.group.releases.for_set_up(self.options)?,
             self.plan,
             &self.stage_name(),
             |share| offline::work(hosts, self.plan, share, self.rows_each),
@@ -185,6 +189,7 @@ impl<'a> Run<'a> {
         if self.group.hosts.set_up_only {
             return Ok(self.describe(hosts, &share.dataset));
         }
+        self.group.releases.upgrade(self.options, &mut share)?;
         let report = self.measure(hosts, &mut share, digest, arrivals);
         report.inspect_err(|_| share.print_last_words())
     }
@@ -397,6 +402,8 @@ impl<'a> Run<'a> {
         if self.plan.regions < REGIONS {
             report.count("regions whose tablets run", self.plan.regions as u64);
         }
+        let running = self.plan.placed_tablets(hosts, dataset).into_iter();
+        (self.group.releases).describe(running.map(|(number, ..)| number), &mut report);
         report.count("changed rows on each tablet", self.rows_each);
         report
     }

@@ -9,11 +9,12 @@
 //! ```
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
+use rand::prelude::*;
 use siding_fleet::{Direction, Fleet, Link, Node, Profile};
 
 use super::hardware::{self, Hardware};
@@ -38,15 +39,18 @@ pub struct Style {
     /// Depot 2 loses its folder without warning. So that no part of a transaction can be lost with it, which only
     /// `siding.release` would get over, its clients keep to one region, and those who call it lose nothing of their own.
     pub is_reckless: bool,
+    /// Some nodes begin with the previous release.
+    is_mixed: bool,
 }
 
 impl Style {
-    pub fn of(seed: u64) -> Self {
+    pub fn of(seed: u64, is_mixed: bool) -> Self {
         let (has_quorum, is_reckless) = (seed.is_multiple_of(2), seed.is_multiple_of(3));
         Self {
             collects_promptly: !seed.is_multiple_of(5),
             has_quorum,
             is_reckless,
+            is_mixed,
         }
     }
 }
@@ -117,11 +121,12 @@ impl Route {
 }
 
 pub struct Machines {
-    pub binary: PathBuf,
     pub style: Style,
     pub members: Vec<Member>,
     /// Whoever holds a machine's lock is hurting it, and leaves it running.
     pub machines: Vec<Mutex<Machine>>,
+    /// Those that begin with the previous release.
+    pub begin_old: Vec<usize>,
     pub routes: Vec<Route>,
     /// The invite that each tablet uses when it next joins again, if it is not to ask the founder.
     pub spare_invites: Mutex<BTreeMap<usize, String>>,
@@ -139,13 +144,14 @@ impl Machines {
         ensure!(count >= NODES_MIN, "a run needs at least {NODES_MIN} nodes");
         let (fleet, library) = (Fleet::at(binary, folder)?, hardware::build_library(folder)?);
         let mut all = Self {
-            binary: binary.into(),
+            begin_old: Vec::new(),
             style,
             members: Vec::new(),
             machines: Vec::new(),
             routes: Vec::new(),
             spare_invites: Mutex::default(),
         };
+        let mut random = StdRng::seed_from_u64(seed ^ (1 << 41));
         for index in 0..count {
             let is_clone = index == count - 1;
             let (mut member, peers) = plan(if is_clone { ORIGINAL } else { index }, style);
@@ -153,6 +159,12 @@ impl Machines {
                 member.name = "clone".into();
             }
             let mut node = fleet.node(&member.name).arguments(["--cache-mb", "32"]);
+            // The previous release can neither join a fleet of today's, nor open a copy of today's folder.
+            let may_be_old = !is_clone || all.begin_old.contains(&ORIGINAL);
+            if style.is_mixed && (index == FOUNDER || (may_be_old && random.random())) {
+                node = node.previous_release()?;
+                all.begin_old.push(index);
+            }
             if style.collects_promptly {
                 node = node.environment("SIDING_COLLECT_EVERY_MS", "200");
                 // These runs check that deleted photographs are freed. The others keep a history.

@@ -7,6 +7,7 @@ mod links;
 mod members;
 mod network;
 mod photos;
+mod upgrades;
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -166,7 +167,7 @@ fn hurt_nodes(
     let hands = Vec::from_iter(
         (0..fleet.machines.len().div_ceil(NODES_PER_FAULT)).map(|_| StdRng::from_rng(&mut seeds)),
     );
-    parallel::map(hands, usize::MAX, |mut random| {
+    let hurt = |mut random: StdRng| {
         while started.elapsed() < duration {
             thread::sleep(Duration::from_millis(random.random_range(0..1000)));
             let Some(fault) = deal(&mut random) else {
@@ -175,8 +176,12 @@ fn hurt_nodes(
             strike_any(fleet, clients, fault, &mut random)?;
         }
         Ok(())
+    };
+    thread::scope(|scope| {
+        let upgrades = scope.spawn(|| upgrades::cause(fleet, clients, seed, duration));
+        let outcome = parallel::map(hands, usize::MAX, hurt);
+        outcome.and(upgrades.join().expect("an upgrade panicked"))
     })
-    .map(drop)
 }
 
 /// Has some node suffer the fault, if one that suits it is free.
@@ -254,7 +259,10 @@ fn suits(fault: Fault, fleet: &Machines, node: usize, machine: &Machine) -> bool
         }
         Fault::FullAtStart => !machine.is_damaged && node != STRICT,
         Fault::FullWithBacklog => suits(Fault::Revoke, fleet, node, machine) && !machine.is_damaged,
-        Fault::ForgedVersion => !machine.is_damaged && node >= ORIGINAL,
+        // The forger is today's store, which would upgrade the folder.
+        Fault::ForgedVersion => {
+            !machine.is_damaged && node >= ORIGINAL && !machine.node.is_previous_release()
+        }
         Fault::CrewReturns | Fault::UnsentPhotos => node >= ORIGINAL,
         Fault::LostAfterDelivery => node >= ORIGINAL && fleet.may_lose_folder(node),
         Fault::LostHalf => {

@@ -250,6 +250,18 @@ impl CatchUp {
     }
 }
 
+/// The run that this folder's next start will be, unless it is known to lack something.
+pub(crate) fn next_run_if_current(store: &Store) -> Result<Option<Run>> {
+    let saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
+    let lacks_something = saved.behind
+        || local::read(store, local::JOINING)? == Some(true)
+        || local::read(store, local::FROM_BACKUP)? == Some(true);
+    Ok((!lacks_something).then(|| Run {
+        number: saved.runs + 1,
+        id: rand::random(),
+    }))
+}
+
 /// For a store that was restored from a backup of a running node. That run went on after the backup, so the next start
 /// is given its number, by which the peers that met it know that this folder is old.
 pub fn note_restored(store: &Store) -> Result<()> {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use siding_members::{Feature, Level, Levels, Pose, own_levels};
+use siding_members::{Feature, Level, Levels, own_levels};
 use siding_store::{NodeId, Store};
 use siding_sync::Stream;
 use siding_transport::{FrameWriter, Lanes};
@@ -140,9 +140,6 @@ impl Node {
 
     /// Why the sender of `hello` is turned away for its release, if it is. That is asked before its invite is used up.
     pub fn refusal_of_release(&self, hello: &Hello) -> Result<Option<Rejection>> {
-        if Pose::of_this_process() == Some(Pose::Upgrading) {
-            return Ok(Some(Rejection::Upgrading));
-        }
         if let Err(rejection) = Agreement::with(hello.levels) {
             return Ok(Some(rejection));
         }

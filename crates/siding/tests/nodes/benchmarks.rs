@@ -291,6 +291,7 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
                 stragglers: false,
                 link_scale: None,
                 crews: Default::default(),
+                releases: Default::default(),
                 device: DeviceOptions::default(),
                 regions: None,
                 hosts,
@@ -321,6 +322,21 @@ fn live() {
     assert_eq!(report.figure("tablets"), Some(6.0));
 }
 
+#[test]
+fn a_week_is_right_with_half_of_a_crew_on_the_previous_release() {
+    let group = GroupOptions {
+        tablets: 31,
+        regions: Some(1),
+        releases: bench::ReleaseOptions {
+            previous_tablets: Some(0.5),
+            previous_depots: false,
+        },
+        ..small_group(HostOptions::default())
+    };
+    let report = bench::week_end(&options(0.002, 0.0005), &group).unwrap();
+    assert_eq!(report.figure("tablets of the previous release"), Some(2.0));
+}
+
 fn small_group(hosts: HostOptions) -> GroupOptions {
     GroupOptions {
         tablets: 4,
@@ -330,6 +346,7 @@ fn small_group(hosts: HostOptions) -> GroupOptions {
         stragglers: false,
         link_scale: None,
         crews: Default::default(),
+        releases: Default::default(),
         device: DeviceOptions::default(),
         regions: None,
         hosts,

@@ -27,6 +27,9 @@ pub fn declare(library: &mut Library) {
 fn enable_feature(call: &Call) -> Result<Value> {
     let runner = lasting_administrator(call)?;
     let membership = runner.engine().network.membership();
+    if let Some(feature) = (membership.feature_to_enable(call.text(0))).map_err(from_members)? {
+        take_schema_from_too_old(runner, &feature)?;
+    }
     let too_old = (membership.enable_feature(call.text(0))).map_err(from_members)?;
     if let Some(nodes) = listed(too_old.iter().map(|it| &it.name)) {
         let warning = error!(
@@ -36,6 +39,23 @@ fn enable_feature(call: &Call) -> Result<Value> {
         runner.warn(warning.with_hint("They still serve their clients and deliver their work."));
     }
     void(Ok(()))
+}
+
+/// An owner that is too old would hear of no request, and would go on changing the schema by the old rules.
+/// Until the feature is enabled it can still hand the schema over.
+fn take_schema_from_too_old(runner: &Runner, feature: &Feature) -> Result<()> {
+    let (database, network) = (&runner.engine().database, &runner.engine().network);
+    let owner = database.schema_owner()?;
+    let too_old = (network.membership().members_below(feature.level)).map_err(from_members)?;
+    if let Some(owner) = too_old.iter().find(|it| Some(it.node) == owner) {
+        database.take_schema(runner.session.connection.interrupt())?;
+        let name = &owner.name;
+        runner.warn(error!(
+            WARNING,
+            "this depot has taken the schema from \"{name}\", which is too old to own it"
+        ));
+    }
+    Ok(())
 }
 
 /// Those that this release knows, and those that it has been told that it is too old for.

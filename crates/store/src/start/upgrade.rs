@@ -45,10 +45,13 @@ const FINISHED: &str = "rows.upgraded";
 const SLACK_BYTES: u64 = 8 << 20;
 
 /// Does nothing to a folder of the present format, unless its upgrade has yet to be finished.
-pub(crate) fn upgrade_folder(
+///
+/// `on_opening` is shown the twin before its indexes are built, which is what takes long. It must only read.
+pub fn upgrade_folder(
     path: &Path,
     options: &Options,
     schema: &Arc<dyn Schema>,
+    on_opening: impl FnOnce(&Store),
 ) -> Result<()> {
     let folder = Folder::lock(path)?;
     let number = match read_format(path)? {
@@ -72,7 +75,7 @@ pub(crate) fn upgrade_folder(
     if room.free < needed {
         return Err(lacks_room(needed));
     }
-    match make_twin(&folder, format, options, schema) {
+    match make_twin(&folder, format, options, schema, on_opening) {
         // This is the step that decides, and it takes no room.
         Ok(()) => fs::rename(path.join(WORK).join(FORMAT_FILE), path.join(FORMAT_FILE))?,
         Err(error) => {
@@ -144,6 +147,7 @@ fn make_twin(
     format: Format,
     options: &Options,
     schema: &Arc<dyn Schema>,
+    on_opening: impl FnOnce(&Store),
 ) -> Result<()> {
     if folder.has(DAMAGED) || folder.has(CONDEMNED) {
         return Err(Error::Damaged("it was being mended".to_owned()));
@@ -176,6 +180,7 @@ fn make_twin(
     };
     store.shared.engine.read_only.clone().map_or(Ok(()), Err)?;
     store.check_definitions()?;
+    on_opening(&store);
     // Every release has derived some keys in its own way. A conversion has made them already.
     if format != Format::Two {
         let rows = store.snapshot().user_rows();
@@ -316,6 +321,18 @@ fn remove(directory: &Path) -> io::Result<()> {
 }
 
 impl Store {
+    /// Has the log and `siding status` show `work` as the last `step` of an upgrade. It is done even if they cannot.
+    pub fn finish_upgrade<T>(&self, step: &str, work: impl FnOnce() -> T) -> T {
+        let path = self.folder().join(WORK);
+        _ = fs::create_dir(&path);
+        let outcome = match Progress::start(&path) {
+            Ok(progress) => progress.while_running(step, work),
+            Err(_) => work(),
+        };
+        _ = remove(&path);
+        outcome
+    }
+
     /// Fails if an earlier release has stored a definition that this one cannot read. Its object would just be missing.
     pub fn check_definitions(&self) -> Result<()> {
         let snapshot = self.snapshot();

@@ -26,12 +26,17 @@ use crate::schema::row_version::{RowChanges, RowVersion};
 /// Does nothing unless this is a full depot whose folder has been upgraded since it last ran.
 pub(super) fn mend_rows(store: &Store) -> Result<()> {
     let snapshot = Snapshot::committed(store.snapshot(), &Arc::default(), None);
-    let (stored, catalog) = (&snapshot.stored, snapshot.catalog());
+    let stored = &snapshot.stored;
     if *stored.holdings() != ScopeSet::Everything
         || stored.local(ROWS_TO_MEND).map_err(from_store)?.is_none()
     {
         return Ok(());
     }
+    store.finish_upgrade("mending the rows", || mend_tables(store, &snapshot))
+}
+
+fn mend_tables(store: &Store, snapshot: &Snapshot) -> Result<()> {
+    let (stored, catalog) = (&snapshot.stored, snapshot.catalog());
     // Each scope has its own commits, so that none depends on another.
     let mut scopes = BTreeMap::<ScopeId, Portions>::new();
     for table in catalog.tables().filter(|it| it.is_replicated()) {

@@ -34,6 +34,8 @@ pub(super) struct View<'a> {
     /// Of the schema in the same snapshot.
     pub schema: Digest,
     pub heirs: &'a Heirs,
+    /// Those who ask for the right and are too old for a feature. They would never hear of a loan, and so never return it.
+    pub too_old: &'a [NodeId],
     /// Whether this folder is a copy, and another depot that it has yet to hear from may know of later links.
     pub may_be_behind: bool,
     /// Since the run began.
@@ -332,7 +334,8 @@ impl Steward {
         for (&id, heard) in queue {
             writes.push(Write::Request(id, None));
             let node = view.chain.requests[&id].node;
-            if view.now < heard.last_at + REQUEST_LIFE && view.heirs.of(node) == Some(node) {
+            let may_borrow = view.heirs.of(node) == Some(node) && !view.too_old.contains(&node);
+            if view.now < heard.last_at + REQUEST_LIFE && may_borrow {
                 return Some(Run { node, id });
             }
         }

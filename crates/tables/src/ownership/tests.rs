@@ -171,6 +171,7 @@ impl Fleet {
             chain: &depot.disk.chain(),
             schema: stable_hash(&depot.disk.changes),
             heirs: &depot.disk.heirs(),
+            too_old: &[],
             may_be_behind: false,
             now: self.now,
             micros: self.now.as_micros() as u64 + depot.clock_skew,

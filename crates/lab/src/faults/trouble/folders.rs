@@ -96,8 +96,8 @@ impl Victim<'_> {
 
     pub(super) fn restore_seed(&mut self) -> Result<bool> {
         let (member, data) = (&self.fleet.members[self.node], self.machine.node.data());
-        let depot = data
-            .with_file_name(&self.fleet.members[self.random.random_range(0..LOSABLE_DEPOT)].name);
+        let source = self.random.random_range(0..LOSABLE_DEPOT);
+        let depot = data.with_file_name(&self.fleet.members[source].name);
         let scopes = Vec::from_iter(member.regions.iter().map(u32::to_string)).join(",");
         let (file, arguments) = (data.with_extension("seed"), ["--scopes", &scopes]);
         if self
@@ -114,6 +114,12 @@ impl Victim<'_> {
             .is_err()
         {
             return Ok(false);
+        }
+        // Asked afterwards, since the depot may have been upgraded meanwhile.
+        let source = self.fleet.machines[source].try_lock();
+        let is_old_seed = source.is_some_and(|it| it.node.is_previous_release());
+        if self.machine.node.is_previous_release() && !is_old_seed {
+            return Ok(fs::remove_file(file).map(|()| false)?);
         }
         self.wait(1.0, 8.0);
         let has_joined = self.join_again(Some(&file))?;
@@ -238,7 +244,7 @@ impl Victim<'_> {
     }
 
     fn command(&self, name: &str, data: &Path, arguments: &[&str], file: &Path) -> Result<()> {
-        let output = Command::new(&self.fleet.binary)
+        let output = Command::new(self.machine.node.binary())
             .args([name, "--data"])
             .arg(data)
             .args(arguments)
