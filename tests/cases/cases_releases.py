@@ -71,7 +71,7 @@ def is_too_old_and_delivers(f, tablet, office, *others):
     f.expect(status(f, tablet)["node"]["needs_upgrade"], "says so: the status does not")
     f.expect(count(tablet, "id = 100") == 0, "receives no rows: it has one")
     f.expect(tablet.one("SELECT sum(rows_received) FROM siding.peers") == 0, "receives no rows: some have come")
-    upgrade(tablet)
+    tablet.upgrade()
     comes_to(f, tablet, "SELECT count(*) FROM photos", [("5",)])
     comes_to(f, office, STATES, [("t", "{}")])
     f.expect(not status(f, tablet)["node"]["needs_upgrade"], "says so: even after the upgrade")
@@ -127,7 +127,7 @@ def first_use_of_a_feature_waits_for_every_member(f):
 def tablet_that_is_too_old_delivers_directly(f):
     f.adds_previous = True
     depot, tablet = f.pair(*SCHEMA)
-    upgrade(depot)
+    upgrade(depot, release="")
     is_too_old_and_delivers(f, tablet, depot)
 
 
@@ -139,7 +139,7 @@ def tablet_that_is_too_old_delivers_through_a_mate(f):
     mate = add_hub(f, "mate", depot, [depot], (1,))
     tablet = tablet_of(f, "tablet", depot, [mate], [1])
     f.settle()
-    upgrade(depot, mate)
+    upgrade(depot, mate, release="")
     is_too_old_and_delivers(f, tablet, depot, mate)
 
 
@@ -150,7 +150,7 @@ def tablet_that_is_too_old_delivers_through_a_regional_depot(f):
     north = regional(f, "north", office, [1])
     tablet = tablet_of(f, "tablet", office, [north], [1])
     f.settle()
-    upgrade(office, north)
+    upgrade(office, north, release="")
     is_too_old_and_delivers(f, tablet, office, north)
 
 

@@ -1,7 +1,7 @@
 """What becomes of a depot's scopes and of the schema while a fleet of the previous release is upgraded."""
 import time
 
-from cases_releases import ENABLE_ALL, PATIENCE, comes_to, siding, upgrade
+from cases_releases import ENABLE_ALL, PATIENCE, comes_to, siding
 from rig import answer, case, errors, until
 from steps_region import JOBS, calls, head_office, is_placed, regional
 from steps_store import log, preloaded
@@ -73,7 +73,7 @@ def two_full_depots(f):
     old.run(JOBS)
     new = f.add("new", [old], previous=True)
     f.settle()
-    upgrade(new)
+    new.upgrade()
     f.settle()
     return old, new
 
@@ -86,7 +86,7 @@ def feature_takes_the_schema_from_an_owner_that_is_too_old(f):
     f.expect((state := new.state("ALTER TABLE jobs ADD first int")) is None, f"owns: {state}")
     f.expect((state := old.state("SET lock_timeout = '3s'; ALTER TABLE jobs ADD forked int")) == "55P03", f"no fork: {state}")
     f.expect((state := new.state("ALTER TABLE jobs ADD second int")) is None, f"not lent: {state}")
-    upgrade(old)
+    old.upgrade()
     f.sync()
     old.rows("ALTER TABLE jobs ADD third int")
     comes_to(f, new, "SELECT first, second, third FROM jobs", [])
@@ -108,5 +108,5 @@ def feature_takes_the_schema_from_a_too_old_owner_that_is_away(f):
     old.stop()
     new.rows(ENABLE_ALL)
     f.expect((state := new.state("ALTER TABLE jobs ADD first int")) is None, f"owns: {state}")
-    upgrade(old)
+    old.upgrade()
     comes_to(f, old, "SELECT first FROM jobs", [])

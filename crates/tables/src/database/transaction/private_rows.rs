@@ -15,10 +15,11 @@ use siding_values::{Error, Result, Value, error, quote_identifier, quote_literal
 
 use super::Transaction;
 use crate::derive::closing::Signs;
+use crate::errors::from_store;
 use crate::read::locator::Locator;
 use crate::read::writes::Tick;
 use crate::schema::catalog::{Oid, ScopeRule, Table};
-use crate::schema::keys::Reference;
+use crate::schema::keys::{Link, Reference};
 use crate::schema::row_version::push_change;
 use crate::schema::scopes;
 
@@ -79,6 +80,22 @@ impl Transaction {
             table.name
         );
         Err(error.with_hint("Give it a scope rule first, or a mode with siding.set_replication."))
+    }
+
+    /// Fails if the only rows with the parent `key` are kept private, since other scopes would have an orphan. A tablet may have
+    /// written those before it knew of the foreign key.
+    pub(super) fn require_shared_parent(&self, link: &Link, key: &[u8]) -> Result<()> {
+        if !self.has_private_rows(link.parent) {
+            return Ok(());
+        }
+        let latest = self.latest();
+        for parent in latest.parents(link, key)? {
+            let row = latest.stored.document(link.parent.key(parent));
+            if !scopes::is_kept_private(link.parent, &row.map_err(from_store)?) {
+                return Ok(());
+            }
+        }
+        self.require_no_private_rows(link.parent.oid, "a foreign key")
     }
 
     /// A cascade has deleted the parent by the time that its child's trigger runs.
@@ -190,8 +207,8 @@ impl Transaction {
             let Ok(location) = locator.locate(table, *row, &version, &seen) else {
                 continue;
             };
-            let was_kept = scopes::is_kept_private(&catalog, table, &seen)
-                && seen.scope() == Some(location.scope);
+            let was_kept =
+                scopes::is_kept_private(table, &seen) && seen.scope() == Some(location.scope);
             if was_kept || placed.contains(row) {
                 if self.scope_for(source)? != Some(location.scope) {
                     return Err(refusal(table, OF_SEVERAL_SCOPES));
@@ -249,21 +266,23 @@ impl Transaction {
                 scope_then,
             } => match (*scope_then, self.scope_of_child(table, row)?) {
                 // The old scope is never sent the child's new values, nor the new scope its old ones.
-                (Some(then), Some(now)) if then != now => None,
+                (Some(then), Some(now)) if !then.shares_region_with(now) => None,
                 (then, now) => then.or(now),
             },
             Source::Unknown => None,
         };
-        Ok(scope.filter(|it| held.contains(it)))
+        Ok(scope.and_then(|scope| held.into_iter().find(|it| it.shares_region_with(scope))))
     }
 
-    /// Those that this tablet holds, and that not every node does.
+    /// The regions that this tablet holds.
     fn private_scopes(&self) -> Vec<ScopeId> {
         let stored = self.database().store().snapshot();
         let ScopeSet::Only(held) = stored.holdings() else {
             return Vec::new();
         };
-        let is_private = |it: &ScopeId| ![ScopeId::GLOBAL, ScopeId::LOCAL].contains(it);
+        let is_period = |it| self.reader.periods.is_period(&stored, it).unwrap_or(false);
+        let is_private =
+            |it: &ScopeId| ![ScopeId::GLOBAL, ScopeId::LOCAL].contains(it) && !is_period(*it);
         held.iter().copied().filter(is_private).collect()
     }
 }

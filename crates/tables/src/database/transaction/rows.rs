@@ -136,15 +136,11 @@ fn keep_settings(
     context: &dyn Context,
     changes: &mut Vec<u8>,
 ) {
-    if table.layout.checks.is_empty() || context.settings() == NoSession.settings() {
-        return;
-    }
     for check in &table.layout.checks {
         if is_written(&check.inputs)
-            && let Some(cell) = check.cell_for_settings(values, context)
+            && let Some((cell, settings)) = check.cell_for_settings(values, context)
             && read_changes(changes).all(|(written, _)| written != cell)
         {
-            let settings = crate::schema::catalog::stored::to_bytes(context.settings());
             crate::schema::row_version::push_change(changes, cell, |out| out.extend(settings));
         }
     }
@@ -205,6 +201,7 @@ impl Transaction {
             Some(location) => location.scope,
             None => self.likely_scope(table, values)?.unwrap_or(UNKNOWN),
         };
+        let scope = self.scope_of_new_row(table, values, scope)?;
         let row = self
             .database()
             .store()
@@ -285,6 +282,9 @@ impl Transaction {
             old: Some(&row.values),
             new: Some(values),
         };
+        if set.by_action.is_empty() {
+            self.allow_update_in_period(change, &row.version)?;
+        }
         let (mut changes, mut stand_ins) = (RowChanges::default(), Vec::new());
         if change.touches(scopes::deciding_columns(table)) {
             let location = self.locate(table, values, &mut changes.cells)?;
