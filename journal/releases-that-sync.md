@@ -52,6 +52,8 @@ and a node that had gone back to a backup could not correct it once it was too o
 
 ## What the next release must do
 
+[The page on 0.7.0](syncing-with-0.6.md) says how it did those that belong to no feature.
+
 - Raise `Levels::THIS_RELEASE.newest`, add its features to `members/src/features.rs`, and call `Membership::use_feature` before each first use. A new fleet enables them as it is founded.
 - Answer calls with `Rejection::Upgrading` while it converts its folder, or call and send that. 0.6.0 then counts the depot as present for two minutes after each, and copies none of its scopes.
   0.6.0 itself never says it, since no node that syncs with it can be converting to it.
