@@ -299,6 +299,11 @@ fn conversation(specimen: &Specimen, name: &str) -> (Vec<Vec<u8>>, Vec<Vec<u8>>,
 struct Open;
 
 impl Authority for Open {
+    /// Or it would be too old for a new fleet's features, and take no rows.
+    fn level(&self, _: &NodeId) -> siding_members::Level {
+        siding_members::own_levels().newest
+    }
+
     fn members(&self) -> Vec<(NodeId, ScopeSet)> {
         Vec::new()
     }

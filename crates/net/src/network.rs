@@ -659,6 +659,9 @@ mod tests {
         invite();
         let sender = Session::new(depot.node.replica.clone(), tablet.node.id, Role::Listener);
         let receiver = Session::new(tablet.node.replica.clone(), depot.node.id, Role::Dialler);
+        for session in [&sender, &receiver] {
+            session.agree_on(siding_members::own_levels().newest);
+        }
         for _ in 0..8 {
             deliver(&receiver, &sender);
             deliver(&sender, &receiver);
