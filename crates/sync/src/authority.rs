@@ -83,6 +83,12 @@ pub trait Authority: Send + Sync {
         !takers.is_empty()
     }
 
+    /// Whether this node's copy may be one of those that make a write [safe](crate::copies). If so, it drops no scope until its
+    /// driver has answered a [`PendingDrop`](crate::PendingDrop).
+    fn is_a_counted_copy(&self) -> bool {
+        false
+    }
+
     /// Whether a node applies a batch that puts rows [in doubt](siding_store::Doubt), as a depot does, rather than hold it back.
     fn may_be_in_doubt(&self, node: &NodeId) -> bool {
         self.role(node).is_depot()
@@ -211,7 +217,12 @@ pub trait Review: Send + Sync {
     /// Whether `siding.release` has given up on this scope and writer, up to this position or
     /// beyond.
     fn is_released(&self, dependency: &Dependency) -> bool {
-        self.lowered(dependency) != *dependency
+        self.lowered(dependency) != *dependency || self.is_released_without_bound(dependency)
+    }
+
+    /// Whether a release of 0.4.0 or earlier reaches as far as `dependency`. That lowers nothing, since it does not say what survives.
+    fn is_released_without_bound(&self, _dependency: &Dependency) -> bool {
+        false
     }
 
     /// What is left of `dependency` without the positions that releases have given up. Earlier transactions of its lane must stay whole.

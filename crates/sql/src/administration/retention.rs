@@ -5,7 +5,7 @@ use std::sync::Arc;
 use siding_members::AGEING;
 use siding_query::{VirtualCursor, VirtualRead};
 use siding_store::{ColumnId, Dot, Location, ScopeId, TableId};
-use siding_tables::catalog::ScopeRule;
+use siding_tables::catalog::{Column, ScopeRule};
 use siding_tables::{Retention, Snapshot, Table, TableLock, Wait, from_members, from_store};
 use siding_values::{
     Body, Call, Context, Library, Result, Type, Value, bail, error, timestamp_from_unix_micros,
@@ -22,6 +22,9 @@ pub const COLUMNS: &str =
     "region text, leaves_on date, state text, rows int8, carried int8, waiting_for text";
 /// The positions of `rows` and `carried`, which take a scan.
 const COUNTS: [usize; 2] = [3, 4];
+
+/// The one argument for which NULL has a meaning.
+pub(super) const MAY_BE_NULL: &str = "longer_by";
 
 const DAY: i64 = 86_400;
 /// Every node has a scope for each week of it.
@@ -47,18 +50,22 @@ pub(super) fn declare(library: &mut Library) {
         |call| changing_schema(call, unset_retention),
     );
     command("siding.age_now() -> void", age_now);
-    command("siding.set_depot_retention(keep interval) -> void", |_| {
-        bail!(
-            FEATURE_NOT_SUPPORTED,
-            "regional depots cannot give up old rows yet"
-        )
-    });
+    command(
+        "siding.set_depot_retention(longer_by interval) -> void",
+        set_depot_retention,
+    );
     command("siding.retire(before date, archive text) -> void", |_| {
         bail!(
             FEATURE_NOT_SUPPORTED,
             "the head office cannot give up old rows yet"
         )
     });
+}
+
+/// Whether rows can age by it.
+pub(super) fn is_time(column: &Column) -> bool {
+    let types = [Type::TIMESTAMPTZ, Type::TIMESTAMP, Type::DATE];
+    column.generated.is_none() && types.iter().any(|it| column.data_type.base().is(it))
 }
 
 /// Locks the table of the first argument.
@@ -92,36 +99,35 @@ fn set_retention(call: &Call) -> Result<Value> {
         );
     }
     let column = &table.columns[column_position(&table, call.text(2))?];
-    let data_type = column.data_type.base();
-    if ![Type::TIMESTAMPTZ, Type::TIMESTAMP, Type::DATE]
-        .iter()
-        .any(|it| data_type.is(it))
-    {
-        bail!(
-            DATATYPE_MISMATCH,
-            "the time column \"{}\" must be a timestamp or a date, and not {data_type}",
-            column.name
-        );
-    } else if column.generated.is_some() {
+    if column.generated.is_some() {
         bail!(
             FEATURE_NOT_SUPPORTED,
             "the time column \"{}\" cannot be a generated column",
             column.name
         );
-    } else if call.has(3) {
+    } else if !is_time(column) {
         bail!(
-            FEATURE_NOT_SUPPORTED,
-            "a retention rule cannot have exceptions yet"
+            DATATYPE_MISMATCH,
+            "the time column \"{}\" must be a timestamp or a date, and not {}",
+            column.name,
+            column.data_type
         );
     }
+    let unless = call
+        .has(3)
+        .then(|| runner.retention_condition(&table, call.text(3)));
+    let unless = unless.transpose()?.map(|(text, _)| text);
     let &Value::Interval(keep) = call.value(1) else {
         bail!(NULL_VALUE_NOT_ALLOWED, "the interval cannot be null");
     };
-    let rule = Retention::new(column.oid, keep, None);
+    let rule = Retention::new(column.oid, keep, unless);
     if !(0..=LONGEST_KEEP).contains(&rule.seconds()) {
         bail!(INVALID_PARAMETER_VALUE, "keep must be from 0 to 5 years");
     }
     runner.transaction.set_retention(&table, rule)?;
+    if runner.values().get("siding.rehearsal") == Some("on") {
+        return void(Ok(()));
+    }
     // No rollback takes these back, so they come last. The rule must not reach any node before them.
     let engine = runner.engine();
     engine
@@ -137,9 +143,37 @@ fn unset_retention(call: &Call) -> Result<Value> {
     void(runner.transaction.unset_retention(&table))
 }
 
+/// NULL stands for ever.
+fn set_depot_retention(call: &Call) -> Result<Value> {
+    let runner = lasting_administrator(call)?;
+    let seconds = match call.value(0) {
+        Value::Interval(keep) => Some(Retention::longest_seconds(*keep)),
+        _ => None,
+    };
+    if seconds.is_some_and(|it| !(0..=100 * 366 * DAY).contains(&it)) {
+        bail!(
+            INVALID_PARAMETER_VALUE,
+            "the interval must be from 0 to 100 years, or NULL for ever"
+        );
+    }
+    let weeks = seconds.map(|it| (it as u64).div_ceil(7 * DAY as u64) as u16);
+    let (engine, membership) = (runner.engine(), runner.engine().network.membership());
+    if !runner.transaction.holds_everything() {
+        bail!(
+            INSUFFICIENT_PRIVILEGE,
+            "only a full depot may say how long regional depots hold rows"
+        );
+    }
+    membership.use_feature(AGEING).map_err(from_members)?;
+    engine.open_periods(&runner.catalog())?;
+    void(membership.set_depot_retention(weeks).map_err(from_members))
+}
+
 fn age_now(call: &Call) -> Result<Value> {
     let (engine, runner) = (lasting_administrator(call)?.engine(), runner(call)?);
     let is_cancelled = || runner.check_interrupt().is_err();
+    // What late work calls for is otherwise seen to within seconds.
+    engine.database.settle()?;
     engine.age(&is_cancelled)?;
     engine
         .network
@@ -168,7 +202,7 @@ pub(super) fn open(
             continue;
         };
         let (state, mut waiting_for) = match week {
-            _ if week <= progress.cut_off => ("aged", None),
+            _ if week <= progress.cut_off => ("aged", outlook.wait_of_depots(&progress, week)?),
             _ if week <= progress.closed => ("closed", outlook.wait_of(&progress, week)?),
             _ => ("open", outlook.wait_of(&progress, week)?),
         };

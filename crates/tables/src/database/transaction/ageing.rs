@@ -11,8 +11,8 @@ use super::rows::Change;
 use crate::database::locks::{TableLock, Wait};
 use crate::errors::from_members;
 use crate::read::periods::Placing;
-use crate::schema::catalog::{Definition, Table, TableDefinition};
-use crate::schema::retention::{self, Retention};
+use crate::schema::catalog::{Column, Definition, Table, TableDefinition, mentions_column};
+use crate::schema::retention::Retention;
 use crate::schema::row_version::RowVersion;
 use crate::schema::scopes::{self, lineage};
 
@@ -23,16 +23,46 @@ const EARLIER_ROWS_MAX: u64 = 20_000;
 impl Transaction {
     /// Gives a table a rule. The commit takes the rows that it has to their periods.
     pub fn set_retention(&self, table: &Table, rule: Retention) -> Result<()> {
-        if table.retention.as_ref() == Some(&rule) {
-            return Ok(());
+        if table
+            .retention
+            .as_ref()
+            .is_some_and(|it| it.has_same_weeks(&rule))
+        {
+            return self.write_retention(table, rule);
         }
+        for follower in self.followers(table) {
+            self.lock_table(follower.oid, TableLock::AccessExclusive, Wait::Block)?;
+        }
+        self.require_ageable(table)?;
+        self.write_retention(table, rule)?;
+        self.state.lock().rescoping.aged.push(table.oid);
+        Ok(())
+    }
+
+    /// The table, and those that take their scope from it.
+    fn followers(&self, table: &Table) -> Vec<Arc<Table>> {
         let catalog = self.catalog();
         let follows = |it: &&Arc<Table>| lineage(&catalog, it).any(|it| it.oid == table.oid);
-        let mut rows = 0;
-        for follower in catalog.tables().filter(follows) {
-            self.lock_table(follower.oid, TableLock::AccessExclusive, Wait::Block)?;
-            rows += self.stored().row_count(TableId(follower.oid));
+        catalog.tables().filter(follows).cloned().collect()
+    }
+
+    /// Fails if `table` cannot be given a rule.
+    pub fn require_ageable(&self, table: &Table) -> Result<()> {
+        let (followers, stored) = (self.followers(table), self.stored());
+        if let Some(hiding) = followers.iter().find(|it| it.set_aside.is_some()) {
+            let error = error!(
+                FEATURE_NOT_SUPPORTED,
+                "the rows of table \"{}\" cannot age while its duplicates are set aside",
+                hiding.name
+            );
+            return Err(
+                error.with_hint("A hidden row would show on the tablets once the other had left.")
+            );
         }
+        let rows: u64 = followers
+            .iter()
+            .map(|it| stored.row_count(TableId(it.oid)))
+            .sum();
         if table.retention_rule().is_none()
             && rows > EARLIER_ROWS_MAX
             && !is_alone(self.database().store())?
@@ -46,8 +76,6 @@ impl Transaction {
                 "Set the rule when the table is created, or before any other node joins.",
             ));
         }
-        self.write_retention(table, rule)?;
-        self.state.lock().rescoping.aged.push(table.oid);
         Ok(())
     }
 
@@ -67,15 +95,25 @@ impl Transaction {
         }))
     }
 
-    /// Fails if the transaction's changes of the schema would have a row leave before one that refers to it.
-    pub(super) fn require_ageable_schema(&self) -> Result<()> {
-        // What a fork has broken must not stop all other changes.
-        if self.state.lock().definitions.is_empty()
-            || retention::require_no_referrers(&self.connection.0.catalog()).is_err()
-        {
+    /// Fails if the rule of `table` needs `column`.
+    pub(super) fn allow_drop_from_retention(table: &Table, column: &Column) -> Result<()> {
+        let Some((rule, _)) = table.retention_rule() else {
+            return Ok(());
+        };
+        let is_in_exception = rule
+            .unless
+            .as_ref()
+            .is_some_and(|sql| mentions_column(sql, &column.name));
+        if rule.time_column != column.oid && !is_in_exception {
             return Ok(());
         }
-        retention::require_no_referrers(&self.catalog())
+        let error = error!(
+            DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop column {} because the retention rule of table {} depends on it",
+            column.name,
+            table.name
+        );
+        Err(error.with_hint("Call siding.unset_retention first, or give the table another rule."))
     }
 
     /// Where a new row with these values is likely to end up, if its scope rule puts it in `scope`. Fails if that is closed.
