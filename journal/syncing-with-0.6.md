@@ -56,3 +56,12 @@ An owner that is out of reach is overruled by force, as by `siding.take_schema()
 Reading the steward for this showed a second fault. A too-old depot's requests are still delivered, so the owner lent it the right, and it never heard of the loan.
 One `ALTER TABLE` there then made every later one on the owner fail with `55P03`. Such requests are now refused. A loan that is on its way just as
 a feature is enabled can still be stranded so, and the error then says to take the schema.
+
+## A repair after a late update
+
+The random upgrade needs no repair while no feature is enabled. With features enabled in the middle, two of three seeds needed one, though all ended alike.
+It took both deletes and collection, and not moves. The smallest case is a row that is collected without two nodes, one late update of it that both of them have, and then
+their live sets one after the other. With one such node there is no repair. The update ends listed with its key on every node.
+
+This is not about releases: two restored tablets do the same in a fleet of 0.6.0 alone, and in one of 0.7.0. Nodes that are too old only make it common, since collection does not wait for them.
+Which items differ was not found out. So that case allows a repair once a feature is enabled, and checks that exactly the deleted rows are gone.

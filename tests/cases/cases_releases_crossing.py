@@ -26,13 +26,13 @@ def upgrade(f, *names):
     f.settle()
 
 
-def end_alike(f):
+def end_alike(f, may_repair=False):
     """With no fault, the releases come to the same fingerprints by themselves."""
     f.sync()
     f.agree(f.nodes, ["SELECT siding.fingerprint('1')"])
     f.agree([node for node in f.nodes if not node.scopes], ["SELECT siding.fingerprint()"])
     for node in f.nodes:
-        f.expect("repairing" not in log(node), f"no repair: {node.name} has needed one")
+        f.expect(may_repair or "repairing" not in log(node), f"no repair: {node.name} has needed one")
 
 
 def relays(f, upgraded):
@@ -255,7 +255,7 @@ def previous_strict_node_commits_on_todays_depot(f):
     strict_commits(f, "depot")
 
 
-def contend(node, rng, keys):
+def contend(node, rng, keys, deleted):
     """Inserts some rows, and updates, moves and deletes a few that other nodes change too. Returns the new rows' number."""
     regions = node.scopes or (1, 2)
     batch = [next(keys) for _ in range(rng.choice([1, 10, 3000]))]
@@ -263,14 +263,17 @@ def contend(node, rng, keys):
         conn.execute("INSERT INTO photos (id, region) SELECT unnest(%s::int[]), %s", [batch, rng.choice(regions)])
         for _ in range(10):
             change = rng.choice([f"note = '{rng.random()}'"] * 3 + ["total = total + 1", f"region = {rng.choice(regions)}", None])
-            statement = f"UPDATE defects SET {change}" if change else "DELETE FROM defects"
-            conn.execute(f"{statement} WHERE id = {rng.randrange(60)}")
+            key = rng.randrange(60)
+            if change:
+                conn.execute(f"UPDATE defects SET {change} WHERE id = {key}")
+            elif conn.execute(f"DELETE FROM defects WHERE id = {key}").rowcount:
+                deleted.add(key)
     return len(batch)
 
 
 def upgrade_under_load(f, enables_features):
     """Nodes contend for rows, go offline and are killed, while they are upgraded in any order."""
-    rng, keys, photos, rows = random.Random(f.opts.seed), iter(range(10**9)), [], 0
+    rng, keys, photos, deleted, rows = random.Random(f.opts.seed), iter(range(10**9)), [], set(), 0
     f.adds_previous = True
     office = head_office(f, *SCHEMA, "SELECT siding.set_priority('photos', 'urgent', 'id % 5 = 0')",
                          "ALTER TABLE defects ADD total int NOT NULL DEFAULT 0", "SELECT siding.set_merge('defects', 'total', 'sum')",
@@ -290,7 +293,7 @@ def upgrade_under_load(f, enables_features):
                 node.cut()
             photos.append(next(keys))
             take(node, photos[-1:])
-            rows += contend(node, rng, keys) + 1
+            rows += contend(node, rng, keys, deleted) + 1
         time.sleep(rng.uniform(0, 1))
         if rng.random() < 0.5:
             step.kill()
@@ -301,8 +304,11 @@ def upgrade_under_load(f, enables_features):
         for node in f.nodes:
             node.heal(LAN)
         if not has_too_old or step is order[-1]:
-            end_alike(f)
+            # Rows are collected without the nodes that are too old. If two such nodes have a late update of one, that takes a repair in any release.
+            end_alike(f, may_repair=has_too_old)
     comes_to(f, "kept", office, "SELECT count(*) FROM photos", [(str(rows),)])
+    comes_to(f, "deleted", office, "SELECT id FROM defects ORDER BY id", [(str(key),) for key in range(60) if key not in deleted])
+    f.agree(f.nodes, ["SELECT * FROM defects WHERE region = 1 ORDER BY id"])
     for key in photos:
         f.expect(until(lambda key=key: read(office, key) == digest(key), PATIENCE), f"photograph: {key} is {read(office, key)}")
 
