@@ -49,6 +49,9 @@ not, since its logins wait anyway.
 must not, or it downloads 26 weeks in order to drop them. A window of two weeks would need no state, but would cost that tablet two periods more than a first copy. So the
 cut-off names the tablets that had not answered.
 
+**A hold does not end that at once.** At first it did, since a mate that has dropped the period can never send what its batch depends on there. But the first tablet of a returning crew to finish
+is such a mate, and its batch reaches the others before their depot answers. They hid the period, and uploaded it again. It now ends only after 5 s with no depot that has the period.
+
 **Safety is asked twice.** The head office asks before it closes and before it cuts off. A tablet asks again about its own heads before it hands over, since an overdue
 tablet's late writes were in neither claim. Nothing is remembered between attempts. A period that is edited after every backup would wait for ever, but its rows are older than `keep`.
 

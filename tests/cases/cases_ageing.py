@@ -128,6 +128,42 @@ def a_weekly_resync_is_never_held_back_and_uploads_only_its_own_work(f):
     f.agree([near, weekly], [ROWS])
 
 
+def returns_beside_a_mate_that_has_dropped_a_period(f):
+    """The tablet has answered for the period, and lacks the last transaction there."""
+    clock = Calendar(f)
+    office = clock.office(*SCHEMA, *RULES, work(1), "INSERT INTO readings SELECT i, 1 FROM generate_series(1000, 3999) i")
+    near = clock.add("near", [office], (3,), listens=True)
+    late = clock.add("late", [office, near], (3,))
+    clock.pass_days(28)
+    clock.age(office, near, late)
+    late.stop()
+    office.rows("UPDATE readings SET note = 'last' WHERE id % 50 = 0; UPDATE assets SET note = 'last'")
+    clock.pass_days(7)
+    clock.age(office, near)
+    f.require(answer(near, ROWS) == having(), "set-up: the mate has the period")
+    late.links["office"].cut()
+    late.start()
+    f.require(until(lambda: late.one("SELECT bool_or(held_back) FROM siding.peers"), 30, 0.01), "set-up: nothing is held back")
+    return late
+
+
+@case("held")
+def a_tablet_whose_mate_has_dropped_a_period_first_does_not_upload_it(f):
+    late = returns_beside_a_mate_that_has_dropped_a_period(f)
+    late.heal()
+    late.rows("SELECT siding.sync_now()")
+    comes_to(f, "left", late, ROWS, having())
+    f.sync(late)
+    late.rows("SELECT siding.age_now()")
+    f.expect((sent := late.one("SELECT sum(rows_sent) FROM siding.peers")) < 10, f"upload: {sent} rows")
+
+
+@case("held")
+def a_tablet_whose_mate_has_dropped_a_period_first_gets_its_work_with_no_depot(f):
+    late = returns_beside_a_mate_that_has_dropped_a_period(f)
+    comes_to(f, "released", late, "SELECT note, (SELECT count(*) FROM readings) FROM assets", [("last", "0")])
+
+
 @case("held")
 def a_tablet_that_was_away_when_the_rule_was_set_sees_no_half_transaction(f):
     clock = Calendar(f)

@@ -561,7 +561,7 @@ impl siding_sync::Authority for Authority {
         }
         let (mut foreseen, mut grants) = (None, HashMap::new());
         if let Some(roster) = review.as_ref().map(Review::roster) {
-            foreseen = roster.local().ok().flatten().map(|own| own.holdings);
+            foreseen = roster.local().ok().flatten();
             // A grant begins a new round, which can end the very transfer that made its peer a sender.
             let granted = BTreeSet::from_iter(self.foreseen_grants.lock().keys().copied());
             for &sender in senders.union(&granted) {
@@ -575,6 +575,10 @@ impl siding_sync::Authority for Authority {
         *known_grants = grants;
         drop(known_grants);
 
+        let ends_lingering = self
+            .leaving
+            .note_hold(!senders.is_empty(), foreseen.as_ref());
+        let foreseen = foreseen.map(|own| own.holdings);
         let is_news = std::mem::replace(&mut *self.foreseen.lock(), foreseen.clone()) != foreseen;
         if is_news {
             self.forget(self.store.node());
@@ -582,7 +586,7 @@ impl siding_sync::Authority for Authority {
         let depot_news = review.and_then(|it| DepotNews::read(it.roster()).ok());
         let depot_news = Arc::new(depot_news.unwrap_or_default());
         let earlier = std::mem::replace(&mut *self.depot_news.lock(), depot_news.clone());
-        let ends_lingering = self.leaving.set_holding_back(!senders.is_empty());
+
         is_news || have_grants_changed || ends_lingering || earlier != depot_news
     }
 

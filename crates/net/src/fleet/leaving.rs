@@ -6,11 +6,12 @@
 //!
 //! A regional depot drops a period in the same way, but counts only on full depots.
 //!
-//! Nothing lingers while a batch is held back, since no peer may have the period any more. Nor does it on a tablet that is overdue.
+//! Nothing lingers on a tablet that is overdue. Nor does it once a batch has been held back for a while with no depot in reach that
+//! could send the rest: its sender may be a mate that has dropped the period.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How soon the depots are asked again about a period that was not safe, at first and at most.
 const FIRST_REST: Duration = Duration::from_secs(2);
 const LONGEST_REST: Duration = Duration::from_secs(30);
+/// A mate's batch comes sooner than a depot answers. To hide a period at once would have the tablet upload it again.
+const HOLD_PATIENCE: Duration = Duration::from_secs(5);
 /// How long `siding.age_now()` waits for a drop.
 const DROP_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -33,7 +36,7 @@ const DROP_PATIENCE: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct Leaving {
     periods: Mutex<Periods>,
-    is_holding_back: AtomicBool,
+    hold: Mutex<Option<Hold>>,
     /// Held throughout a review.
     rest: Mutex<Option<Rest>>,
 }
@@ -43,6 +46,13 @@ struct Periods {
     /// Those that linger no more.
     let_go: BTreeSet<ScopeId>,
     safe: BTreeSet<ScopeId>,
+}
+
+/// A batch is held back.
+struct Hold {
+    since: Instant,
+    /// What this node may read by the membership that such batches bring, if they bring any.
+    readable: Option<ScopeSet>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,18 +71,35 @@ fn past_periods(own: &Member, snapshot: &Snapshot) -> BTreeSet<ScopeId> {
 }
 
 impl Leaving {
-    /// Tells whether that is news.
-    pub fn set_holding_back(&self, is_holding_back: bool) -> bool {
-        self.is_holding_back
-            .swap(is_holding_back, Ordering::Relaxed)
-            != is_holding_back
+    /// Takes in whether batches are held back, and what they make of this node. Tells whether that changes what it may read.
+    pub fn note_hold(&self, is_any_held: bool, foreseen: Option<&Member>) -> bool {
+        let mut hold = self.hold.lock();
+        let (earlier, readable) = (hold.take(), foreseen.map(|it| it.readable.clone()));
+        let is_news = earlier.as_ref().and_then(|it| it.readable.as_ref()) != readable.as_ref();
+        let since = earlier.map_or_else(Instant::now, |it| it.since);
+        *hold = is_any_held.then_some(Hold { since, readable });
+        is_news
+    }
+
+    fn has_held_for_long(&self) -> bool {
+        self.hold
+            .lock()
+            .as_ref()
+            .is_some_and(|it| it.since.elapsed() > HOLD_PATIENCE)
     }
 
     /// `own.holdings`, and the periods that linger.
     pub fn with_lingering(&self, own: &Member, snapshot: &Snapshot) -> ScopeSet {
         let mut past = past_periods(own, snapshot);
-        if past.is_empty() || self.is_holding_back.load(Ordering::Relaxed) {
+        if past.is_empty() {
             return own.holdings.clone();
+        }
+        if let Some(Hold {
+            readable: Some(readable),
+            ..
+        }) = &*self.hold.lock()
+        {
+            past.retain(|it| readable.contains(*it));
         }
         let (periods, hidden) = (self.periods.lock(), snapshot.hidden_scopes());
         past.retain(|it| {
@@ -157,6 +184,13 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
     periods.safe.retain(|it| past.contains(it));
     let doubtful = &past - &periods.safe;
     drop(periods);
+    if !past.is_empty() && leaving.has_held_for_long() && !hears_holder_of(node, &past) {
+        let let_go = &mut leaving.periods.lock().let_go;
+        if !past.is_subset(let_go) {
+            let_go.extend(&past);
+            node.wakers.wake_all();
+        }
+    }
     if doubtful.is_empty() || !is_idle(node) {
         return Ok(!doubtful.is_empty());
     }
@@ -271,6 +305,13 @@ fn can_take_over(node: &Node, peer: NodeId) -> bool {
     } else {
         node.is_depot(peer)
     }
+}
+
+fn hears_holder_of(node: &Node, periods: &BTreeSet<ScopeId>) -> bool {
+    let holds_them = |it: Arc<Member>| periods.iter().all(|period| it.holdings.contains(*period));
+    let connections = node.connections();
+    let mut heard = connections.iter().filter(|it| !it.line.is_silent());
+    heard.any(|it| node.authority.member(it.peer).is_some_and(holds_them))
 }
 
 fn hears_depot(node: &Node) -> bool {

@@ -3,11 +3,12 @@
 //! A drag's old half depends on nothing in the new scope, since any node that holds both forwards the row itself. A node
 //! that comes to hold both later must do so then.
 
-use siding_crdt::{Document, Dot, RowKey, ScopeSet};
+use siding_crdt::{Document, RowKey, ScopeSet};
 use siding_disk::Result;
 
+use crate::keys;
 use crate::moves::forwarding::is_dragged_away;
-use crate::read::snapshot::Snapshot;
+use crate::read::snapshot::{Snapshot, row_key};
 
 /// Gives `revisit` each stored row that lives in a new one of the `gained` scopes, so that the merge forwards it.
 pub(crate) fn find_rows_gone_to(
@@ -15,16 +16,13 @@ pub(crate) fn find_rows_gone_to(
     gained: &ScopeSet,
     mut revisit: impl FnMut(RowKey) -> Result<()>,
 ) -> Result<()> {
+    // Tablets gain periods every quarter, in the middle of a resync, so this must not read all of their rows.
+    let wanderers = stored.scan_prefix(&[keys::WANDERER], 0);
     let shown = stored.shown_scopes();
-    for scope in stored.scopes()? {
-        if !shown.contains(scope) {
-            continue;
-        }
-        for item in stored.item_keys(scope, Dot::MIN..=Dot::MAX) {
-            let (_, key) = item?;
-            if has_gone_to(&stored.document(key)?, stored, gained) {
-                revisit(key)?;
-            }
+    for key in wanderers.decoded(|key, _| row_key(key)) {
+        let (key, row) = key.and_then(|key| Ok((key, stored.document(key)?)))?;
+        if has_gone_to(&row, stored, gained) && row.scopes().any(|it| shown.contains(it)) {
+            revisit(key)?;
         }
     }
     Ok(())
