@@ -97,6 +97,19 @@ Ordinary transactions now cross scopes, so four open stalls were looked at. None
   comes back has its old half only on depots, so a restore just then can still need a release if that move had more than 128 scopes, or named 64 writers.
 - **OPS-4** is about the record of an undo in the depots' scope, whatever scopes the rows are in.
 
+## What still grows
+
+One run of 78 weeks had two tablets, a regional depot that kept four weeks more, 2,040 rows a week, and a quarter of the defects open for two months. Every node's count of rows was level from week 25 on.
+
+| Week | 25 | 51 | 77 |
+| --- | --- | --- | --- |
+| A first copy of the region, kB | 160 | 177 | 199 |
+| A first copy of an empty region, kB | 63 | 67 | 72 |
+| A tablet's traffic in the syncs around one cut-off, kB | 28 | 30 | 33 |
+
+The run enrolled and revoked two tablets each quarter to take those copies, which may be all of the second line's growth. The first grows by about 750 bytes a week. Each drop gives a tablet new writers, whose heads stay in the region,
+but we did not measure how much of it that is. Nothing was run at full size, or with a head office of 100,000 scopes. There `Snapshot::scopes` seeks every scope for each round, and each member's record has every period that its regions have had.
+
 ## Tests
 
 `--case ageing`, and `periods_come_and_go_with_nothing_lost_or_torn` in the simulation. `AGEING_WEEKS` lengthens the seeded run on real nodes.

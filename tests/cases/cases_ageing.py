@@ -359,3 +359,22 @@ def a_tablet_of_the_previous_release_delivers_and_holds_nothing_up(f):
     old.upgrade()
     clock.age(office, new, old)
     comes_to(f, "upgraded", old, ROWS, having())
+
+
+@case("held")
+def a_strict_tablet_and_a_salvaged_one_age_too(f):
+    clock, office, tablet = crew(f, "tablet")
+    strict = clock.add("strict", [office], (3,))
+    strict.stop()
+    strict.flags = ["--strict"]
+    strict.start()
+    f.settle()
+    tablet.stop()
+    siding(f, "salvage", "--data", tablet.dir)
+    for key in 2, 3:
+        strict.rows(work(key))
+        clock.pass_days(35)
+        clock.age(office, strict, *[tablet.start()] if key == 3 else [])
+    strict.rows(work(4))
+    for node in strict, tablet:
+        comes_to(f, "left", node, ROWS, having(4))
