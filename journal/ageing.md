@@ -49,6 +49,9 @@ not, since its logins wait anyway.
 must not, or it downloads 26 weeks in order to drop them. A window of two weeks would need no state, but would cost that tablet two periods more than a first copy. So the
 cut-off names the tablets that had not answered.
 
+**A hold does not end that at once.** At first it did, since a mate that has dropped the period can never send what its batch depends on there. But the first tablet of a returning crew to finish
+is such a mate, and its batch reaches the others before their depot answers. They hid the period, and uploaded it again. It now ends only after 5 s with no depot that has the period.
+
 **Safety is asked twice.** The head office asks before it closes and before it cuts off. A tablet asks again about its own heads before it hands over, since an overdue
 tablet's late writes were in neither claim. Nothing is remembered between attempts. A period that is edited after every backup would wait for ever, but its rows are older than `keep`.
 
@@ -93,6 +96,19 @@ Ordinary transactions now cross scopes, so four open stalls were looked at. None
 - **SYNC-18**'s rest needs a move. Carrying is one, and so is a change of a row's time. Their old half is in a period, which no tablet drops before it is safe there. But a row that
   comes back has its old half only on depots, so a restore just then can still need a release if that move had more than 128 scopes, or named 64 writers.
 - **OPS-4** is about the record of an undo in the depots' scope, whatever scopes the rows are in.
+
+## What still grows
+
+One run of 78 weeks had two tablets, a regional depot that kept four weeks more, 2,040 rows a week, and a quarter of the defects open for two months. Every node's count of rows was level from week 25 on.
+
+| Week | 25 | 51 | 77 |
+| --- | --- | --- | --- |
+| A first copy of the region, kB | 160 | 177 | 199 |
+| A first copy of an empty region, kB | 63 | 67 | 72 |
+| A tablet's traffic in the syncs around one cut-off, kB | 28 | 30 | 33 |
+
+The run enrolled and revoked two tablets each quarter to take those copies, which may be all of the second line's growth. The first grows by about 750 bytes a week. Each drop gives a tablet new writers, whose heads stay in the region,
+but we did not measure how much of it that is. Nothing was run at full size, or with a head office of 100,000 scopes. There `Snapshot::scopes` seeks every scope for each round, and each member's record has every period that its regions have had.
 
 ## Tests
 
