@@ -41,6 +41,9 @@ A folder that is known to be behind or restored says nothing, since its copies a
 
 Without this, an upgrade held for 18 s with `absent_after` at 6 s had its scope copied, whether the depot called or was called. With it, neither did.
 
+The mixed fault run found a bug in it, with seed 7 on an overloaded machine: a depot exited after its upgrade, because its port was in use. The announcement's tasks had been
+given one second to end, so that a slow look-up of a name could not delay the start. The log's times fit that limit having passed. The start now waits for them.
+
 ## A schema's owner that is too old
 
 Such a depot hears no request, and went on changing the schema by rules that it does not know.

@@ -26,11 +26,11 @@ const CALL_INTERVAL: Duration = Duration::from_secs(15);
 /// For a handshake, and again for a greeting.
 const PATIENCE: Duration = Duration::from_secs(10);
 const MOST_CALLERS: usize = 256;
-/// The look-up of a name cannot be cut short, and holds no port.
-const LONGEST_SHUTDOWN: Duration = Duration::from_secs(1);
 
-/// It goes on until it is dropped, which frees the ports.
-pub struct UpgradeAnnouncement(Option<Runtime>);
+/// It goes on until it is dropped. That waits for all of its tasks with no limit, since the node needs their ports.
+pub struct UpgradeAnnouncement {
+    _runtime: Runtime,
+}
 
 impl UpgradeAnnouncement {
     /// `store` is the converted copy, of which nothing is kept. Only a depot whose copies can be counted on says anything.
@@ -88,15 +88,7 @@ impl UpgradeAnnouncement {
             tokio::spawn(caller.clone().keep_calling(depot, address));
         }
         drop(inside);
-        Ok(Some(Self(Some(runtime))))
-    }
-}
-
-impl Drop for UpgradeAnnouncement {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_timeout(LONGEST_SHUTDOWN);
-        }
+        Ok(Some(Self { _runtime: runtime }))
     }
 }
 
