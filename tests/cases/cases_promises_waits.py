@@ -279,7 +279,7 @@ def resumed_batch_behind_a_large_value_spins(f):
     tablet.links["mate"].heal(Profile(0.3, 20, 0))
     time.sleep(18)
     tablet.heal(LAN), mate.heal()
-    f.agree([depot, tablet], ["SELECT count(*), max(length(raw)) FROM readings"])
+    f.agree([depot, tablet, mate], ["SELECT count(*), max(length(raw)) FROM readings"])
     rounds = open(f"{tablet.dir}.log").read().count("a round begins")
     f.expect(rounds < 200, f"rounds: the tablet opened {rounds}")
 
