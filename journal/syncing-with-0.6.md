@@ -68,3 +68,8 @@ their live sets one after the other. With one such node there is no repair. The 
 
 This is not about releases: two restored tablets do the same in a fleet of 0.6.0 alone, and in one of 0.7.0. Nodes that are too old only make it common, since collection does not wait for them.
 Which items differ was not found out. So that case allows a repair once a feature is enabled, and checks that exactly the deleted rows are gone.
+
+## Runs
+
+The mixed fault run, with 9 nodes for 40 s, passed seeds 2 to 6 and 10 to 13, and failed seed 7 as told above. After that fix seeds 2, 3, 7 and 8 passed, and so did 40 upgrades in a row
+of a depot with three tablets. A seed does not replay a run, so that is no proof of the cause. A mixed `week-end` was run only at a tiny size, to check its answers, and has not been timed.
