@@ -98,12 +98,6 @@ pub fn undefined_role(name: &str) -> Error {
     error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")
 }
 
-/// By `SET ROLE`, if it is none itself.
-pub fn can_become_superuser(rights: &Rights, role: RoleId) -> bool {
-    let mut roles = rights.roles_of(role, false).into_iter();
-    roles.any(|it| rights.has(it, Attribute::Superuser))
-}
-
 /// The error for what an upgraded fleet cannot do yet.
 pub fn needs_feature(what: &str) -> Error {
     let error = error!(
@@ -254,6 +248,12 @@ impl Runner {
         let outcome = work();
         self.definer.replace(outer);
         outcome
+    }
+
+    /// The owner whose rights are in force, if any is.
+    pub fn lender(&self) -> Option<Rc<str>> {
+        let owner = self.definer.borrow().as_ref()?.owner?;
+        Some(self.rights().name(owner).unwrap_or_default().into())
     }
 
     pub fn session_user(&self) -> String {
