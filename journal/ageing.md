@@ -45,12 +45,16 @@ For the same reason a head is checked against its writer's regions, and not agai
 each transaction without its aged rows, until its next round. It now holds that batch back, reads the opening in it, and fetches the periods with it. A new node does
 not, since its logins wait anyway.
 
+**A region comes back with its periods.** A node puts off the scopes that it has written in and given up until it has its other new ones. That parted a returning region from its newer periods, which then
+waited for it for ever (BALLAST-4). They are now put off together.
+
 **Who may read a period that is cut off.** A weekly tablet must, or its resync is held back and it uploads the period again (STRESS-9). One that was away for half a year
 must not, or it downloads 26 weeks in order to drop them. A window of two weeks would need no state, but would cost that tablet two periods more than a first copy. So the
 cut-off names the tablets that had not answered.
 
 **A hold does not end that at once.** At first it did, since a mate that has dropped the period can never send what its batch depends on there. But the first tablet of a returning crew to finish
-is such a mate, and its batch reaches the others before their depot answers. They hid the period, and uploaded it again. It now ends only after 5 s with no depot that has the period.
+is such a mate, and its batch reaches the others before their depot answers. They hid the period, and uploaded it again. It now ends only after 5 s with no depot that has the period. Its first form took a mate for such a holder, which seed 37 of 30 weeks
+probably met: the mate seems to be one while the cut-off is only in the held batch.
 
 **Safety is asked twice.** The head office asks before it closes and before it cuts off. A tablet asks again about its own heads before it hands over, since an overdue
 tablet's late writes were in neither claim. Nothing is remembered between attempts. A period that is edited after every backup would wait for ever, but its rows are older than `keep`.
@@ -73,6 +77,12 @@ the clock and not by the calendar. A write that is merged after the carry's snap
 **Referrers are found from the rows that are leaving.** To go forward from all rows that stay would need no index, but would read a whole tablet's worth each week, and miss other regions' referrers.
 Only a change of the rules or the keys reads whole tables. A dump needs that, since it adds its foreign keys after its rows, and so leaves no notes.
 
+**What may be needed is never closed.** An independent model-run check reopened a defect offline, and synced with a regional depot while the head office was down. The period had closed meanwhile,
+so the open defect could not be updated (BALLAST-2). To test `unless` there would still have closed its inspection and its comments. So tablets refuse only the rows that nothing could keep. Closing only saves waits.
+
+**The only copy stays in sight.** The same check had an overdue tablet hear of a cut-off from a mate. It hid the period, and with it an open defect that no other node had (BALLAST-1). It now waits for a depot. A tablet
+that has delivered such work still drops it before the head office has carried it. To end that, it would have to judge the period as the head office does, and be sent the rest of it although it is overdue.
+
 **Not done.** A carried row still has a signature of its own, which was most of the study's 144 bytes.
 
 ## Regional depots
@@ -94,7 +104,7 @@ Ordinary transactions now cross scopes, so four open stalls were looked at. None
   fails, and the manual has it as a limit.
 - **SYNC-902** needs regional depots that overlap in part. Periods add no overlap that their regions lack.
 - **SYNC-18**'s rest needs a move. Carrying is one, and so is a change of a row's time. Their old half is in a period, which no tablet drops before it is safe there. But a row that
-  comes back has its old half only on depots, so a restore just then can still need a release if that move had more than 128 scopes, or named 64 writers.
+  comes back has its old half only on depots. If the head office reopens it and is then restored to before that, the tablets' batches are held until `siding.release`, which loses nothing (BALLAST-5, open).
 - **OPS-4** is about the record of an undo in the depots' scope, whatever scopes the rows are in.
 
 ## What still grows

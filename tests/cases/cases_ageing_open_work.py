@@ -142,3 +142,39 @@ def an_import_sorts_its_rows_after_a_dry_run(f):
         for flags in ["--dry-run"], []:
             f.require((done := run_import(f, url, office, *flags, "--rules", f.dir / "rules.sql")).returncode == 0, f"imports: {done.stderr}")
     shows(f, "sorted", clock.add("tablet", [office], (3,)), "13", "13", "3", "13", "13")
+
+
+@case("wrong", "BALLAST-1")
+def undelivered_open_work_stays_on_a_tablet_that_hears_of_the_cut_off_from_a_mate(f):
+    clock, office = crew(f)
+    near = clock.add("near", [office], (3,), listens=True)
+    far = clock.add("far", [office, near], (3,))
+    f.settle()
+    leave(far, office, near)
+    far.rows(work(1, is_open=True))
+    near.rows(work(2))
+    for days in 35, 15:
+        passes(clock, office, days, near)
+    far.links["near"].heal(), far.stop(), far.start()
+    f.expect(not until(lambda: answer(far, ROWS) != [("1",) * 5], 10), f"shown: {answer(far, ROWS)}")
+    f.expect(far.state("UPDATE defects SET note = 'late'") is None, "writable: it is refused")
+    far.heal(), far.stop(), far.start()
+    for node in near, far:
+        shows(f, "carried", node, "1", "1", "", "1", "1")
+
+
+@case("wrong", "BALLAST-2")
+def work_that_was_reopened_offline_can_be_changed_before_the_head_office_hears(f):
+    clock = Calendar(f)
+    office = clock.office(*SCHEMA, *RULES, work(1))
+    east = clock.add("east", [office], (3,), is_depot=True)
+    tablet = clock.add("tablet", [east], (3,))
+    leave(tablet, east)
+    tablet.rows("UPDATE defects SET closed_at = NULL")
+    passes(clock, office, 28)
+    office.stop()
+    tablet.heal(), tablet.stop(), tablet.start()
+    comes_to(f, "set-up", tablet, "SELECT state FROM siding.periods", [("closed",)])
+    for sql in "UPDATE defects SET note = 'x'", "UPDATE inspections SET note = 'x'", "INSERT INTO comments VALUES (2, 1)":
+        f.expect(tablet.state(sql) is None, f"writable: {sql}")
+    f.expect(tablet.state("UPDATE readings SET id = 9") == "55000", "closed: an old reading was changed")

@@ -206,6 +206,12 @@ class Run:
             restore(f, office)
         for node in f.nodes:
             node.proc.poll() is None or node.start()
+        near, mate = self.tablets[:2]
+        if mate in present and near not in present:
+            # The absent tablet holds its mate's work back for as long as it has the only copy of its own in an aged period.
+            present.remove(mate)
+            self.f.require(until(lambda: mate.one("SELECT in_sync FROM siding.peers WHERE name = 'east'"), 60), f"sync: {errors(mate)}")
+            mate.sync(10)
         f.sync(self.east, *present)
         self.random.random() < 0.5 and back_up(f, office)
         for tablet in self.tablets:

@@ -7,10 +7,12 @@
 //! A regional depot drops a period in the same way, but counts only on full depots.
 //!
 //! Nothing lingers on a tablet that is overdue. Nor does it once a batch has been held back for a while with no depot in reach that
-//! could send the rest: its sender may be a mate that has dropped the period.
+//! could send the rest: its sender may be a mate that has dropped the period. But a tablet that reaches no depot goes on
+//! showing its periods while it has work there that no depot has, since that may be open work which nobody else can carry.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use std::time::{Duration, Instant};
 
@@ -37,6 +39,8 @@ const DROP_PATIENCE: Duration = Duration::from_secs(60);
 pub(crate) struct Leaving {
     periods: Mutex<Periods>,
     hold: Mutex<Option<Hold>>,
+    /// False while this node has the only copy of some work in its past periods, and until that has been looked into.
+    may_hide: AtomicBool,
     /// Held throughout a review.
     rest: Mutex<Option<Rest>>,
 }
@@ -93,6 +97,10 @@ impl Leaving {
         let mut past = past_periods(own, snapshot);
         if past.is_empty() {
             return own.holdings.clone();
+        }
+        if !self.may_hide.load(Ordering::Relaxed) {
+            past.retain(|it| !snapshot.hidden_scopes().contains(it));
+            return own.holdings.union(&ScopeSet::Only(past));
         }
         if let Some(Hold {
             readable: Some(readable),
@@ -184,7 +192,19 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
     periods.safe.retain(|it| past.contains(it));
     let doubtful = &past - &periods.safe;
     drop(periods);
-    if !past.is_empty() && leaving.has_held_for_long() && !hears_holder_of(node, &past) {
+    let is_undelivered = || {
+        node.store
+            .has_unsynced_outside(&own.holdings, &|it| node.is_depot(it))
+    };
+    let may_hide =
+        !past.is_empty() && (is_depot || is_catching_up || hears_depot(node) || !is_undelivered());
+    if leaving.may_hide.swap(may_hide, Ordering::Relaxed) != may_hide {
+        node.wakers.wake_all();
+    }
+    if !may_hide {
+        return Ok(!past.is_empty());
+    }
+    if leaving.has_held_for_long() && !hears_holder_of(node, &past) {
         let let_go = &mut leaving.periods.lock().let_go;
         if !past.is_subset(let_go) {
             let_go.extend(&past);
@@ -266,14 +286,16 @@ fn settled(
         let Some(region) = progress.region.filter(|_| progress.overdue.is_empty()) else {
             continue;
         };
-        // A later answer would hide a delete that came after the one that counted, so this goes by the closing.
+        // A later answer would hide a write that came after the one that counted, so this also goes by when the period was to close.
         let answer = roster.answer(node.id, region)?;
         let mut is_settled = answer.closed >= period.week() && period.week() <= progress.cut_off;
-        let left_at = period.week().start().saturating_mul(1_000_000) as u64;
+        let closed_at = Week(period.week().0.saturating_sub(1))
+            .start()
+            .saturating_mul(1_000_000) as u64;
         for head in snapshot.heads(period, WriterId::MIN..=WriterId::MAX) {
             let (_, head) = head?;
             is_settled &=
-                head.origin.node != node.id || head.latest <= answer.given_at.min(left_at);
+                head.origin.node != node.id || head.latest <= answer.given_at.min(closed_at);
         }
         settled.extend(is_settled.then_some(period));
     }
@@ -307,8 +329,11 @@ fn can_take_over(node: &Node, peer: NodeId) -> bool {
     }
 }
 
+/// Only a depot counts. A mate seems to hold them for as long as their cut-off is in the batch that is held back.
 fn hears_holder_of(node: &Node, periods: &BTreeSet<ScopeId>) -> bool {
-    let holds_them = |it: Arc<Member>| periods.iter().all(|period| it.holdings.contains(*period));
+    let holds_them = |it: Arc<Member>| {
+        it.role().is_depot() && periods.iter().all(|period| it.holdings.contains(*period))
+    };
     let connections = node.connections();
     let mut heard = connections.iter().filter(|it| !it.line.is_silent());
     heard.any(|it| node.authority.member(it.peer).is_some_and(holds_them))

@@ -544,7 +544,7 @@ impl Runner {
         if let Some(sql) = table.priority.as_ref().and_then(|it| it.condition.as_ref()) {
             self.priority_condition(&table, sql)?;
         }
-        if let Some(sql) = table.retention_rule().and_then(|it| it.0.unless.as_ref()) {
+        if let Some(sql) = table.retention.as_ref().and_then(|it| it.unless.as_ref()) {
             self.retention_condition(&table, sql)?;
         }
         if let Some(expression) = &before.columns[position].generated {

@@ -147,7 +147,13 @@ fn new_scopes_first(snapshot: &Snapshot, wanted: ScopeSet, peers: &ScopeSet) -> 
     if is_within(&wanted, held) {
         return Ok(wanted);
     }
-    let returning = returning_scopes(snapshot)?;
+    let mut returning = returning_scopes(snapshot)?;
+    returning.retain(|scope| wanted.contains(*scope));
+    // A region and its periods depend on each other, so they come together.
+    if let ScopeSet::Only(wanted) = &wanted {
+        let kin = returning.iter().flat_map(|scope| scope.kin_in(wanted));
+        returning = kin.filter(|scope| !held.contains(*scope)).collect();
+    }
     let others = without_hidden(&wanted, &returning).into_owned();
     let has_other_news = !is_within(&others.intersection(peers), held);
     Ok(if has_other_news { others } else { wanted })

@@ -119,7 +119,24 @@ pub(crate) fn may_outlast_parent(catalog: &Catalog, link: &Link) -> bool {
     !follows && is_on_tablets && !link.child.is_temporary() && ages(catalog, link.parent)
 }
 
-/// Whether that goes for any key of `table`.
+/// Whether a row of `table` can have to stay for another reason than its time: by an exception, or because a row refers to it or to
+/// one that leaves with it.
+pub(crate) fn may_be_kept(catalog: &Catalog, table: &Table) -> bool {
+    let leader_of = |table: &Table| {
+        let leader = scopes::lineage(catalog, table).find(|it| it.retention.is_some());
+        leader.map(|it| it.oid)
+    };
+    let leader = leader_of(table);
+    let rule = leader.and_then(|it| catalog.table(it)?.retention.as_ref());
+    let keys = catalog
+        .tables()
+        .flat_map(|it| it.constraints.iter().chain(scopes::keys(it)));
+    let mut links = keys.filter_map(|it| catalog.link(it));
+    rule.is_some_and(|it| it.unless.is_some())
+        || links.any(|it| may_outlast_parent(catalog, &it) && leader_of(it.parent) == leader)
+}
+
+/// Whether [`may_outlast_parent`] goes for any key of `table`.
 pub(crate) fn refers_to_aged(catalog: &Catalog, table: &Table) -> bool {
     let keys = table.constraints.iter().chain(scopes::keys(table));
     keys.filter_map(|it| catalog.link(it))

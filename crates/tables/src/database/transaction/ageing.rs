@@ -11,8 +11,8 @@ use super::rows::Change;
 use crate::database::locks::{TableLock, Wait};
 use crate::errors::from_members;
 use crate::read::periods::Placing;
-use crate::schema::catalog::{Column, Definition, Table, TableDefinition, mentions_column};
-use crate::schema::retention::Retention;
+use crate::schema::catalog::{Column, Definition, Oid, Table, TableDefinition, mentions_column};
+use crate::schema::retention::{Retention, may_be_kept};
 use crate::schema::row_version::RowVersion;
 use crate::schema::scopes::{self, lineage};
 
@@ -95,16 +95,24 @@ impl Transaction {
         }))
     }
 
-    /// Fails if the rule of `table` needs `column`.
-    pub(super) fn allow_drop_from_retention(table: &Table, column: &Column) -> Result<()> {
-        let Some((rule, _)) = table.retention_rule() else {
+    /// Fails if the rule of its table needs `column`. A rule that has been unset loses its exception instead.
+    pub(super) fn drop_from_retention(&self, column: &Column) -> Result<()> {
+        let catalog = self.catalog();
+        let Some((table, rule)) = catalog
+            .table(column.table)
+            .and_then(|it| Some((it, it.retention.as_ref()?)))
+        else {
             return Ok(());
         };
         let is_in_exception = rule
             .unless
             .as_ref()
             .is_some_and(|sql| mentions_column(sql, &column.name));
-        if rule.time_column != column.oid && !is_in_exception {
+        if !rule.is_set && is_in_exception {
+            let mut rule = rule.clone();
+            rule.unless = None;
+            return self.write_retention(table, rule);
+        } else if !rule.is_set || (rule.time_column != column.oid && !is_in_exception) {
             return Ok(());
         }
         let error = error!(
@@ -130,8 +138,10 @@ impl Transaction {
             let periods = &self.reader.periods;
             period = periods.choose(&self.stored(), (scope, due), None, Placing::Write)?;
         }
-        if period.is_none() && scopes::keys(table).next().is_some() {
-            self.require_open_period(scope, || {
+        if period.is_none()
+            && let Some(parent) = scopes::key_for(table, values).and_then(|it| it.foreign_key())
+        {
+            self.require_open_period(parent.parent, scope, || {
                 format!("add to table \"{}\" a child of a row", table.name)
             })?;
         }
@@ -157,7 +167,7 @@ impl Transaction {
         if version.base.is_some()
             && let Some(scope) = version.seen()?.scope()
         {
-            self.require_open_period(scope, || {
+            self.require_open_period(table.oid, scope, || {
                 format!("update a row of table \"{}\"", table.name)
             })?;
         }
@@ -171,9 +181,23 @@ impl Transaction {
         Ok(())
     }
 
-    fn require_open_period(&self, scope: ScopeId, what: impl FnOnce() -> String) -> Result<()> {
+    /// For a write to, or under, a row of `table` in `scope`.
+    fn require_open_period(
+        &self,
+        table: Oid,
+        scope: ScopeId,
+        what: impl FnOnce() -> String,
+    ) -> Result<()> {
         let stored = self.stored();
         if !self.reader.periods.is_closed(&stored, scope)? {
+            return Ok(());
+        }
+        // The head office may have closed the period before it heard of the work that keeps this row.
+        let catalog = self.catalog();
+        if catalog
+            .table(table)
+            .is_some_and(|it| may_be_kept(&catalog, it))
+        {
             return Ok(());
         }
         let own = siding_members::Roster::new(&stored)

@@ -134,11 +134,12 @@ impl Transaction {
                 &format!("column {}", column.name),
             ));
         }
-        Self::allow_drop_from_retention(table, column)?;
+
         let condition = table.priority.as_ref().and_then(|it| it.condition.as_ref());
         if condition.is_some_and(|sql| crate::schema::catalog::mentions_column(sql, &column.name)) {
             self.set_priority(table, None)?;
         }
+        self.drop_from_retention(column)?;
         let position = table
             .position_of(column.oid)
             .ok_or_else(|| vanished(column.oid))?;
