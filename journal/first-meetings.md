@@ -28,4 +28,9 @@ Other merges only look at each update's cells once more, and each round copies t
 `value_that_0_3_0_wrote_is_listed_if_a_later_batch_beats_it_before_it_could_be_sent` is the expected failure. To close it, a node would keep on disk what each peer has acknowledged, and list whenever in doubt.
 By reading, these are missed too: a write of today's that lands during the judged merge, an old value that a change of type has converted, and a stored one that today's write beats on a node that did not itself come straight from 0.3.0.
 
+**A second design, which was taken out** (4177cbd3). Each node gave every old update an edit as soon as it had it, numbered by its dot, and a node that had already replaced the value wrote the mark.
+That deleted all of sync's part here, passed its random fleet on 9 seeds, and left only a scope that is being handed over. But it lost a value that 0.6.0 lists: in `odd_fleet_of_0_1_0`, east's update of visit 29
+races with west's delete, and no `update_delete` entry is left, in either order of arrival. The cause was not traced. The rule that erases an edit's copies (`gc/leftovers.rs`) is a guess.
+This first design can only add an entry, so it stays until that is understood.
+
 **Tests.** `cases_upgrades_first_meetings.py` needs the binary of 0.3.0. Its random fleet compares the list with what each node had seen.
