@@ -7,3 +7,5 @@
 **Cause.** Only a full depot judges `unless`, and none had the row. The mate brought the cut-off, and a tablet that hears no depot hides such a period whatever it has written there (`net/src/fleet/leaving.rs`).
 
 **Tests.** `--case BALLAST-1`.
+
+**Fix.** A tablet that reaches no depot goes on showing the periods in which it has undelivered work. Once it has delivered that, the row can still be missing until the head office has carried it. [Ageing](../ageing.md) has the reasons.

@@ -7,3 +7,5 @@
 **Cause.** The tablet refuses every update in a closed period, and only a full depot's carry takes the row out of it. So the wait lasts until that carry has reached the tablet.
 
 **Tests.** `--case BALLAST-2`.
+
+**Fix.** Tablets refuse only writes to rows that nothing could keep. [Ageing](../ageing.md) has the reasons.

@@ -7,3 +7,5 @@
 **Cause.** The rule's `unless` outlives `unset_retention`, but no longer guards its columns. A row stays if the condition cannot be bound (`tables/src/database/carrying.rs`).
 
 **Tests.** `--case BALLAST-3`.
+
+**Fix.** Dropping such a column takes the exception out of a rule that has been unset. [Ageing](../ageing.md) has the reasons.

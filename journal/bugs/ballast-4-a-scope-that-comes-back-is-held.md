@@ -7,3 +7,5 @@
 **Cause.** Not traced by the check. It needs a write of the tablet's own, a retention rule and some days: without any one of them the same steps pass.
 
 **Tests.** `--case BALLAST-4`.
+
+**Fix.** A returning region is put off together with its periods (`new_scopes_first`). [Ageing](../ageing.md) has the reasons.

@@ -16,7 +16,6 @@ def pass_days(clock, office, steps, *others):
         clock.age(office, *others)
 
 
-@expected_failure
 @case("wrong", "BALLAST-1")
 def undelivered_open_work_stays_on_its_tablet_when_it_meets_a_mate(f):
     clock = Calendar(f)
@@ -38,7 +37,6 @@ def undelivered_open_work_stays_on_its_tablet_when_it_meets_a_mate(f):
         comes_to(f, "delivered", node, "SELECT id FROM defects ORDER BY id", [("1",), ("2",)])
 
 
-@expected_failure
 @case("promise", "BALLAST-2")
 def open_work_that_the_head_office_has_not_seen_can_be_changed_after_the_closing(f):
     clock = Calendar(f)
@@ -58,7 +56,6 @@ def open_work_that_the_head_office_has_not_seen_can_be_changed_after_the_closing
     f.expect(changed == [("1",)], f"writable: {changed}")
 
 
-@expected_failure
 @case("wrong", "BALLAST-3")
 def aged_rows_stay_away_when_a_column_of_a_former_exception_is_dropped(f):
     clock = Calendar(f)
@@ -73,7 +70,6 @@ def aged_rows_stay_away_when_a_column_of_a_former_exception_is_dropped(f):
     f.expect(answer(tablet, ROWS) == NOTHING, f"left: the tablet has {answer(tablet, ROWS)}")
 
 
-@expected_failure
 @case("stuck", "BALLAST-4")
 def a_tablet_gets_a_scope_back_after_its_work_there_has_aged(f):
     clock, office, near, far = crew(f, "near", "far")

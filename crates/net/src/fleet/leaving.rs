@@ -192,12 +192,13 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
     periods.safe.retain(|it| past.contains(it));
     let doubtful = &past - &periods.safe;
     drop(periods);
-    let is_undelivered = || {
+    let is_salvaging = is_catching_up && snapshot.replacement()? != 0;
+let is_undelivered = || {
         node.store
             .has_unsynced_outside(&own.holdings, &|it| node.is_depot(it))
     };
     let may_hide =
-        !past.is_empty() && (is_depot || is_catching_up || hears_depot(node) || !is_undelivered());
+        !past.is_empty() && (is_depot || is_salvaging || hears_depot(node) || !is_undelivered());
     if leaving.may_hide.swap(may_hide, Ordering::Relaxed) != may_hide {
         node.wakers.wake_all();
     }
@@ -219,7 +220,7 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
         .borders()
         .set_settled(settled(node, &snapshot, &calendar, &past)?);
     // Its mates have hidden or dropped them, and are to give the same results. After a salvage, logins wait for this.
-    if (!hears_depot(node) && !is_depot) || is_catching_up {
+    if (!hears_depot(node) && !is_depot) || is_salvaging {
         leaving.periods.lock().let_go.extend(&past);
         node.replica.hide_scopes(past);
     }
