@@ -193,7 +193,7 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
     let doubtful = &past - &periods.safe;
     drop(periods);
     let is_salvaging = is_catching_up && snapshot.replacement()? != 0;
-let is_undelivered = || {
+    let is_undelivered = || {
         node.store
             .has_unsynced_outside(&own.holdings, &|it| node.is_depot(it))
     };
