@@ -1,8 +1,8 @@
 //! Running the schema's SQL with no client, for rows that came from other nodes.
 //!
-//! A default may do what a writer may. A check must give the same verdict on every node, so the functions that it calls run
+//! A default may do what its table's owner may. A check must give the same verdict on every node, so the functions that it calls run
 //! *confined*: they can bind no relation, and no built-in function that looks beyond its arguments and the time.
-//! A judge that is given a snapshot lets them read the tables that sync, too.
+//! A judge that is given a snapshot lets them read the tables that sync, too, as far as the checked table's owner may.
 //!
 //! Both must end, so they have a [`StepLimit`]. A row for which a check needs more steps, or more than
 //! a fixed amount of memory, is listed as one for which it fails.
@@ -18,7 +18,7 @@ use siding_net::Effort;
 use siding_query::{MemoryPool, Relation};
 use siding_store::{Dependency, NodeId, ScopeId, Seq, Snapshot, WriterId};
 use siding_tables::catalog::is_users;
-use siding_tables::{Interpreter, Interrupt, Judge};
+use siding_tables::{Interpreter, Interrupt, Judge, Oid};
 use siding_values::{
     Error, Expr, Function, Result, Settings, SqlState, Value, Volatility, builtins, cell, error,
     timestamp_now,
@@ -96,7 +96,10 @@ impl Unattended {
     fn session(&self, is_confined: bool, formats: Settings) -> Result<Rc<SessionState>> {
         let engine = self.engine()?;
         let login = engine.administrator();
-        let (connection, mut values) = (engine.database.connect(), Values::new(&login.name, true));
+        let (connection, mut values) = (
+            engine.database.connect(),
+            Values::new((&login.name, login.role), true),
+        );
         (values.default_modes.read_only, values.lock_timeout) = (is_confined, Some(LOCK_PATIENCE));
         connection.interrupt().set_lock_timeout(values.lock_timeout);
         values.formats = Rc::new(formats);
@@ -147,6 +150,7 @@ impl Interpreter for Unattended {
 
     fn default_value(
         &self,
+        table: u32,
         default: &Expr,
         settings: &Settings,
         interrupt: &Arc<Interrupt>,
@@ -159,7 +163,7 @@ impl Interpreter for Unattended {
             return Err(out_of_steps());
         }
         runner.step_limit = Some(StepLimit::new(DEFAULT_STEPS, interrupt));
-        let outcome = default.eval(&[], &runner);
+        let outcome = runner.as_owner(runner.rights().owner(table), || default.eval(&[], &runner));
         // A function may have turned the node's stopping into an error of its own.
         interrupt.check()?;
         if runner.is_out_of_steps() {
@@ -202,7 +206,7 @@ struct ConfinedSession {
 impl Judge for ConfinedSession {
     fn evaluate(
         &self,
-        condition: &Expr,
+        condition: (Oid, &Expr),
         row: &[Value],
         now: i64,
         (settings, lacked_citext): (Option<&Settings>, bool),
@@ -232,7 +236,7 @@ impl ConfinedSession {
     fn evaluate_without(
         &self,
         hidden: Option<&str>,
-        condition: &Expr,
+        (table, condition): (Oid, &Expr),
         row: &[Value],
         (now, settings): (i64, Option<&Settings>),
     ) -> Result<Value> {
@@ -269,7 +273,11 @@ impl ConfinedSession {
             may_read_tables: self.rows.is_some(),
             ..Confinement::default()
         });
-        let outcome = condition.eval(row, &runner);
+        let evaluate = || condition.eval(row, &runner);
+        let outcome = match self.rows {
+            Some(_) => runner.as_owner(runner.rights().owner(table), evaluate),
+            None => evaluate(),
+        };
         self.session.notices.take();
         let confinement = runner.confinement.take().expect("it was just set");
         let has_written = outcome

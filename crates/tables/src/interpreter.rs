@@ -27,9 +27,10 @@ pub trait Interpreter: Send + Sync {
     fn backed_up(&self, scope: ScopeId) -> Result<BTreeMap<WriterId, Seq>>;
 
     /// Evaluates a column's default under these settings, for a row from a node that did not know the
-    /// column.
+    /// column. It has the rights of the table's owner.
     fn default_value(
         &self,
+        table: u32,
         default: &Expr,
         settings: &Settings,
         interrupt: &Arc<Interrupt>,
@@ -57,7 +58,7 @@ pub trait Judge {
     /// does, it is enough that the condition holds without that.
     fn evaluate(
         &self,
-        condition: &Expr,
+        table_and_condition: (crate::Oid, &Expr),
         row: &[Value],
         now: i64,
         settings_and_lacked_citext: (Option<&Settings>, bool),

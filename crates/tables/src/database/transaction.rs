@@ -39,6 +39,7 @@ mod repair;
 mod replication;
 mod rescoping;
 mod restoring;
+mod rights;
 mod rows;
 mod schema_right;
 mod set_aside;
@@ -117,6 +118,10 @@ struct State {
     is_replica: bool,
     /// See `restoring.rs`.
     is_restoring: bool,
+    /// The tables that it may not restore, since its role does not own them.
+    others_tables: Vec<Oid>,
+    /// Whether policies have limited one of its statements.
+    is_under_policies: bool,
     /// How many advisory locks it has taken for itself.
     advisory_locks: usize,
     /// The one snapshot of a transaction above READ COMMITTED.
@@ -141,6 +146,7 @@ struct State {
     timing: Timing,
     definitions: Vec<(Tick, Oid, Cells)>,
     schema_right: SchemaRight,
+    rights: crate::rights::RightsChange,
     /// The children that an action of each foreign key has left to its parent's twin.
     left_to_twins: foldhash::HashSet<(Oid, siding_store::RowId)>,
     /// Those in doubt that a cascade is about to give a new key, which says nothing of whose they are.
