@@ -60,12 +60,13 @@ impl Roster {
         ))
     }
 
-    /// Whether there is an invite that no node is known to have used. One that has expired counts,
+    /// Whether there is an invite that no node is known to have used, and that is not cancelled. One that has expired counts,
     /// since a member in the field may have let its holder in.
     pub(crate) fn has_unused_invite(&self) -> Result<bool> {
         for row in self.snapshot.rows(layout::INVITES).documents() {
             let (_, invite) = row?;
-            if invite.cell(layout::BOOKING).is_some() && !is_used(&invite) {
+            let is_open = !is_used(&invite) && invite.cell(layout::REVOKED).is_none();
+            if invite.cell(layout::BOOKING).is_some() && is_open {
                 return Ok(true);
             }
         }

@@ -49,6 +49,10 @@ pub enum Error {
         "a later release of Siding has enabled the feature {0} in this data, whose rules this release does not know; upgrade Siding"
     )]
     LaterFeature(String),
+    #[error("this node knows of no such invite; see siding.invites")]
+    UnknownInvite,
+    #[error("that invite has been used by \"{0}\"; to shut that node out, call siding.revoke")]
+    InviteInUse(String),
     #[error("{0}")]
     Invalid(&'static str),
     #[error(transparent)]
@@ -67,6 +71,7 @@ impl Error {
         match self {
             Self::BadInvite | Self::Invalid(_) => "22023",
             Self::NotEnrolled
+            | Self::InviteInUse(_)
             | Self::FeatureWaits { .. }
             | Self::FeatureNeedsFullDepot(_)
             | Self::LaterFeature(_)
@@ -75,7 +80,7 @@ impl Error {
             | Self::UnsafeDepot(..) => "55000",
             Self::RevocationNotSaved(_) => "53100",
             Self::Denied(_) => "42501",
-            Self::UnknownNode(_) | Self::UnknownFeature(_) => "42704",
+            Self::UnknownNode(_) | Self::UnknownInvite | Self::UnknownFeature(_) => "42704",
             Self::SharedName { .. } => "42P09",
             Self::Store(error) => error.sqlstate(),
         }

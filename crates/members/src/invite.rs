@@ -39,6 +39,15 @@ impl Invite {
         ))
     }
 
+    /// Whether `text` begins as an invite does.
+    pub fn is_meant_by(text: &str) -> bool {
+        text.trim_start().starts_with(PREFIX)
+    }
+
+    pub(crate) fn id(&self) -> Result<InviteId> {
+        Ok(key_of(self.secret)?.id())
+    }
+
     pub fn fleet(&self) -> FleetId {
         self.grant.offer.fleet
     }

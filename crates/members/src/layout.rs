@@ -24,6 +24,7 @@
 //!                          * ABSENT               u32           any other depot
 //!                          * LEVEL                Level         a depot, or the node itself
 //! INVITES   invite           BOOKING              Booking       the same
+//!                            OFFERED              Scopes        the same
 //!                            DISOWNED             -             the same
 //!                            REVOKED              -             the same
 //!                            CONFIRMED            -             the same
@@ -87,6 +88,9 @@ pub(crate) const RETAKEN: ColumnId = ColumnId(29);
 pub(crate) const LEVEL: ColumnId = ColumnId(40);
 /// It is written only beside [`REVOKED`].
 pub(crate) const WIPE: ColumnId = ColumnId(41);
+
+/// The scopes that an invite gives. They are stated only to be listed, since the invite itself carries them.
+pub(crate) const OFFERED: ColumnId = ColumnId(48);
 
 /// Whether a depot writes the column of [`NODES`] with no operator.
 pub(crate) fn is_routine(column: ColumnId) -> bool {

@@ -50,7 +50,7 @@ pub enum Caller {
 pub struct Membership {
     pub(crate) store: Arc<Store>,
     /// Held from reading the roster to committing, so that no slot or invite is given out twice.
-    turn: Mutex<()>,
+    pub(crate) turn: Mutex<()>,
     /// An invite, and the name to use with it, that the disk would not take. Locked before `turn`.
     unsaved_invite: Mutex<Option<(Invite, String)>>,
     /// Random. It tells this run from the folder's others, and from those of its copies.
@@ -372,6 +372,7 @@ impl Membership {
                 layout::BOOKING,
                 &Booking { slot, expires_at },
             );
+            change.state(invite_row(id), layout::OFFERED, &terms.scopes);
             invites.push(invite);
         }
         self.commit(change)?;

@@ -531,7 +531,7 @@ impl History {
     }
 
     /// `None` for a node that has shown its certificate, and is not in the roster yet.
-    fn joined_at(&self, invite: InviteId) -> Option<u64> {
+    pub fn joined_at(&self, invite: InviteId) -> Option<u64> {
         self.micros_of(Kind::Vouched.column(&invite))
             .or_else(|| self.micros_of(Kind::Witnessed.column(&invite)))
     }

@@ -24,6 +24,7 @@ use siding_store::{NodeId, ScopeId, Seq, Signature, WriterId};
 use siding_sync::Progress;
 use siding_transport::HopId;
 
+use crate::office_notices::OfficeNotice;
 pub use crate::release::VERSION;
 use crate::vouching::SafetyNotice;
 use crate::{Outdated, Release};
@@ -152,6 +153,7 @@ pub enum Notice {
     /// each with the number of links from the sender to it.
     Outdated(BTreeMap<NodeId, u8>),
     Safety(SafetyNotice),
+    Office(OfficeNotice),
 }
 
 impl Notice {
@@ -177,6 +179,7 @@ impl Notice {
             | Self::Absorbed { .. }
             | Self::Outdated { .. }
             | Self::Safety { .. } => Level::FIRST,
+            Self::Office { .. } => Level::SECOND,
         }
     }
 }

@@ -12,6 +12,8 @@
 //! net/backup/ | scope      the heads that its latest backup has          keeping::BackupHeads
 //! net/mode                 how much this node syncs                      SyncMode
 //! net/too-old              a depot's word that it must be upgraded       Option<releases::Verdict>
+//! net/excused-times        own writes that were ahead of a depot's clock Vec<u64>
+//! net/event/ | time | hash a change that some depot has made             Event
 //! net/run/ | node          the latest run of that node that we met      Run
 //! net/restored/ | node     the id of its latest run on an old folder     u64
 //! net/incarnation/ | node  the one that its receipts were judged by      u64
@@ -38,6 +40,8 @@ pub(crate) const BACKLOGS: &[u8] = b"net/backlog/";
 pub(crate) const BACKED_UP: &[u8] = b"net/backed-up";
 pub(crate) const BACKUP_HEADS: &[u8] = b"net/backup/";
 pub(crate) const SYNC_MODE: &[u8] = b"net/mode";
+pub(crate) const EXCUSED_TIMES: &[u8] = b"net/excused-times";
+pub(crate) const EVENTS: &[u8] = b"net/event/";
 pub(crate) const TOO_OLD: &[u8] = b"net/too-old";
 
 pub(crate) fn run_key(node: NodeId) -> Vec<u8> {

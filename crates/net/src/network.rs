@@ -16,15 +16,15 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use crate::error::Trouble;
-use crate::fleet::{collection, mutual_mending, retirement, safety};
+use crate::fleet::{collection, mutual_mending, office, retirement, safety};
 use crate::node::Node;
 use crate::peer::connection::Connection;
 use crate::peer::table::Callee;
 use crate::peer::{advertised, calls, dialling, discovery, holders};
 use crate::strict::StrictGate;
 use crate::{
-    Collection, Config, Effort, Error, InDoubt, LastSeen, PeerReport, Result, Safety, SyncMode,
-    Undelivered, housekeeping, local,
+    Collection, Config, Effort, Error, Event, InDoubt, LastSeen, PeerReport, Result, Safety,
+    SyncMode, Undelivered, housekeeping, local,
 };
 
 /// How long a publication that is under way may delay a shutdown. Cutting one short loses nothing.
@@ -484,6 +484,41 @@ impl Network {
         self.node.sightings()
     }
 
+    /// For each node, a time before which this full depot has all of its work, attachments included.
+    pub fn delivered_through(&self) -> BTreeMap<NodeId, std::time::SystemTime> {
+        self.node.delivered_through()
+    }
+
+    /// The names of this tablet's depots, if all of them have lost the rest of the fleet.
+    pub fn cut_off_depots(&self) -> Vec<String> {
+        self.node.cut_off_depots()
+    }
+
+    /// How far this tablet's clock is behind its own last write, if it is.
+    pub fn clock_lag(&self) -> Result<Option<Duration>> {
+        self.node.clock_lag()
+    }
+
+    /// All that this depot has, oldest first.
+    pub fn events(&self) -> Result<Vec<Event>> {
+        office::events::stored(&self.node.store)
+    }
+
+    /// An event of this moment, if this node is a depot. It is yet to be stored.
+    pub fn new_event(&self, login: &str, action: &str, detail: String) -> Option<Event> {
+        self.node.new_event(login, action, detail)
+    }
+
+    /// Stores an event by itself, and passes it on.
+    pub fn store_event(&self, event: Event) -> Result<()> {
+        self.node.store_events(&[event], None)
+    }
+
+    /// Passes on events whose [records](Event::to_record) a transaction has committed.
+    pub fn note_stored_events(&self, events: &[Event]) {
+        self.node.office.events.note_stored(events, None);
+    }
+
     /// The commits of this node's clients that have not come this far, if there are any.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
         if reached == Reached::Depot && self.is_own_depot() {
@@ -581,6 +616,7 @@ impl Network {
         runtimes.sessions.shutdown_timeout(LONGEST_SHUTDOWN);
         runtimes.packets.shutdown_timeout(LONGEST_SHUTDOWN);
         self.node.save_sightings();
+        self.node.save_marks();
         // If this fails, some commits count as unsynced until the next contact.
         _ = self.node.store.save_tally();
         self.node.peers.lock().met.clear();

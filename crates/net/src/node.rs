@@ -23,6 +23,7 @@ use crate::fleet::catching_up::CatchUp;
 use crate::fleet::delivery::Deliveries;
 use crate::fleet::last_seen;
 use crate::fleet::mutual_mending::MutualMending;
+use crate::fleet::office::Office;
 use crate::fleet::placement::Placement;
 use crate::fleet::releases::Releases;
 use crate::fleet::retirement::Retirement;
@@ -109,6 +110,7 @@ pub(crate) struct Node {
     pub retirement: Retirement,
     pub placement: Placement,
     pub releases: Releases,
+    pub office: Office,
     pub backlogs: Backlogs,
     pub dialling: Schedule,
     pub identity: Identity,
@@ -221,6 +223,7 @@ impl Node {
             replica,
             placement: Placement::new(store.node(), peers.last_seen.keys().copied()),
             peers: Mutex::new(peers),
+            office: Office::load(&store),
             backlogs: Backlogs::load(&store)?,
             dialling: Schedule::load(&store, catch_up.needs_peers(), config.is_suspended)?,
             listening: Router::new(false, Transport::Udp),

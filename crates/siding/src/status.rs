@@ -20,6 +20,9 @@ pub struct Options {
     /// List only the nodes that are offline, those that have been away longest first.
     #[arg(long)]
     offline: bool,
+    /// On a full depot, list only the nodes whose work has not been delivered for this many days, the longest first.
+    #[arg(long, value_name = "DAYS", conflicts_with = "offline")]
+    undelivered_days: Option<u32>,
     /// List only the nodes with this in their names, or with this scope.
     #[arg(long, value_name = "TEXT")]
     search: Option<String>,
@@ -39,6 +42,7 @@ pub fn run(options: &Options) -> Result<()> {
         } else {
             Show::All
         },
+        undelivered_days: options.undelivered_days,
         page: (!options.all && !options.json).then_some(1),
     };
     let request = Request::Status {

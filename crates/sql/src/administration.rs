@@ -6,8 +6,10 @@
 mod advice;
 mod attachments;
 mod duplicates;
+mod events;
 mod features;
 mod history;
+mod invites;
 mod labels;
 mod lost_updates;
 mod priority;
@@ -30,6 +32,7 @@ use siding_values::{
     Body, Call, Context, Error, Library, NoSession, Result, Rows, Type, Value, bail, error,
 };
 
+use self::events::recording;
 use crate::functions::{runner, void};
 use crate::runner::Runner;
 
@@ -43,6 +46,7 @@ pub fn declare(library: &mut Library) {
     duplicates::declare(library);
     features::declare(library);
     history::declare(library);
+    invites::declare(library);
     lost_updates::declare(library);
     priority::declare(library);
     retention::declare(library);
@@ -56,17 +60,23 @@ pub fn declare(library: &mut Library) {
     };
     command(
         &format!("siding.create_invite({terms}) -> text"),
-        Body::Scalar(|call| Ok(invites(call, 1, 0)?.pop().into())),
+        Body::Scalar(|call| Ok(recording(call, |call| invites(call, 1, 0))?.pop().into())),
     );
     command(
         &format!("siding.create_invites(count int4, {terms}) -> text"),
-        Body::Set(|call| call.rows(invites(call, call.value(0).as_int().unwrap_or(0), 1)?)),
+        Body::Set(|call| {
+            let count = call.value(0).as_int().unwrap_or(0);
+            call.rows(recording(call, |call| invites(call, count, 1))?)
+        }),
     );
     command(
         "siding.revoke(node text, force bool = false, wipe bool = false) -> void",
-        Body::Scalar(revoke),
+        Body::Scalar(|call| recording(call, revoke)),
     );
-    command("siding.distrust(node text) -> void", Body::Scalar(distrust));
+    command(
+        "siding.distrust(node text) -> void",
+        Body::Scalar(|call| recording(call, distrust)),
+    );
     command(
         "siding.set_scopes(node text, scopes text[], force bool = false) -> void",
         Body::Scalar(|call| set_scopes(call, forced(call.value(2)), || scopes(call.value(1)))),
@@ -80,10 +90,16 @@ pub fn declare(library: &mut Library) {
         &format!(
             "siding.set_copies(n int4, absent_after interval = {absent_after} seconds) -> void"
         ),
-        Body::Scalar(set_copies),
+        Body::Scalar(|call| recording(call, set_copies)),
     );
-    command("siding.release(node text) -> bool", Body::Scalar(release));
-    command("siding.take_schema() -> void", Body::Scalar(take_schema));
+    command(
+        "siding.release(node text) -> bool",
+        Body::Scalar(|call| recording(call, release)),
+    );
+    command(
+        "siding.take_schema() -> void",
+        Body::Scalar(|call| recording(call, take_schema)),
+    );
     command("siding.sync_now() -> void", Body::Scalar(sync_now));
     command(
         "siding.set_sync_mode(mode text) -> void",
@@ -313,9 +329,9 @@ fn set_scopes(
 ) -> Result<Value> {
     let (runner, name) = (lasting_administrator(call)?, call.text(0));
     let membership = runner.engine().network.membership();
-    let is_standing = membership
-        .set_scopes_with(name, &scopes()?, last)
-        .map_err(from_members)?;
+    let is_standing = recording(call, |_| {
+        (membership.set_scopes_with(name, &scopes()?, last)).map_err(from_members)
+    })?;
     if !is_standing {
         let warning = error!(
             WARNING,
@@ -350,9 +366,13 @@ fn take_schema(call: &Call) -> Result<Value> {
     void(runner.engine().database.take_schema(interrupt))
 }
 
-/// Makes a call that may change the schema.
+/// Makes a call that may change the schema, and records it.
 fn changing_schema(call: &Call, body: fn(&Call) -> Result<Value>) -> Result<Value> {
-    runner(call)?.changing_schema(|| body(call))
+    let runner = runner(call)?;
+    let outcome = runner.changing_schema(|| body(call))?;
+    let (action, detail) = events::describe(call);
+    runner.record_event(&action, detail);
+    Ok(outcome)
 }
 
 fn settle(call: &Call) -> Result<Value> {

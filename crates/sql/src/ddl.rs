@@ -14,6 +14,7 @@ mod constraint;
 mod default_arguments;
 mod definer;
 mod dependency;
+mod events;
 mod expression;
 mod index;
 mod inline;
@@ -49,8 +50,10 @@ impl Runner {
     /// Runs a statement of DDL, and gives its tag.
     pub fn define(&self, statement: &Written, inputs: Inputs) -> Result<Cow<'static, str>> {
         self.changing_schema(|| {
-            self.transaction
-                .run_ddl(|| self.apply_ddl(statement, inputs))
+            let (transaction, before) = (&self.transaction, self.catalog());
+            let run = || transaction.run_ddl(|| self.apply_ddl(statement, inputs));
+            let (tag, changed) = transaction.noting_definitions(run);
+            tag.inspect(|_| self.record_definition(statement, &before, &changed))
         })
     }
 

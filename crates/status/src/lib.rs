@@ -17,6 +17,7 @@ mod survey;
 // The views.
 mod metrics;
 mod views;
+mod wording;
 
 // HTTP.
 mod listener;

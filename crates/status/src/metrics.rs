@@ -32,6 +32,16 @@ const NODE: &[Metric<Report>] = &[
         |report| count(report.to_upgrade.count),
     ),
     (
+        "depot_cut_off",
+        "Whether each of this tablet's depots has lost the rest of the fleet.",
+        |report| flag(report.node.depot_cut_off),
+    ),
+    (
+        "clock_behind_seconds",
+        "How far this tablet's clock is behind its own last write.",
+        |report| count(report.node.clock_behind_seconds),
+    ),
+    (
         "warnings",
         "Things that need an operator; the status page lists them.",
         |it| count(it.warnings.len() as u64),
@@ -205,6 +215,12 @@ const PEER: &[Metric<Node>] = &[
     ),
 ];
 
+const DELIVERY: &[Metric<Node>] = &[(
+    "peer_delivered_through_timestamp_seconds",
+    "All of its work from before then is on this depot, attachments included. Until that is known, when it joined.",
+    |node| count(node.owes_since()?),
+)];
+
 const TRANSFER: &[Metric<RunningTransfer>] = &[
     (
         "transfer_done_rows",
@@ -248,6 +264,24 @@ pub(crate) fn render(report: &Report) -> String {
             .filter(|node| node.group != Show::ShutOut)
             .map(|node| (labels(&[("peer", &node.name)]), node)),
     );
+    if report.node.lists_deliveries {
+        // Of two nodes with one name, the one that was emptied and replaced has the earlier time.
+        let mut nodes = Vec::from_iter(
+            report
+                .nodes
+                .list
+                .iter()
+                .filter(|it| it.owes_since().is_some()),
+        );
+        nodes.sort_by_key(|it| std::cmp::Reverse(it.joined_at));
+        write(
+            &mut text,
+            DELIVERY,
+            nodes
+                .into_iter()
+                .map(|it| (labels(&[("peer", &it.name)]), it)),
+        );
+    }
     if let Some(placement) = &report.placement {
         write(&mut text, PLACEMENT, [(String::new(), placement)]);
         let scopes = placement.scopes.iter();

@@ -22,6 +22,8 @@ pub struct Selection {
     /// A part of a node's name or address, or the whole of one of its scopes.
     pub search: String,
     pub show: Show,
+    /// Only the nodes that have not delivered the work that they did this many days ago.
+    pub undelivered_days: Option<u32>,
     /// Pages count from 1. Without one, all the nodes are listed.
     pub page: Option<u32>,
 }
@@ -38,6 +40,8 @@ pub enum Show {
     Offline,
     NotSeen,
     ShutOut,
+    /// All that are not shut out, those whose work has been owed for longest first.
+    Delivery,
 }
 
 #[derive(Default, Serialize)]
@@ -59,6 +63,10 @@ pub(crate) struct Node {
     /// The depot that saw it then, if it was not this node.
     pub last_seen_by: Option<String>,
     pub last_synced_at: Option<u64>,
+    /// All of its work from before then is on this full depot.
+    pub delivered_through: Option<u64>,
+    #[serde(skip)]
+    pub joined_at: Option<u64>,
     pub traffic: Option<Traffic>,
     pub last_error: Option<String>,
 }
@@ -134,6 +142,7 @@ pub(crate) fn gather(
     peers: &[PeerReport],
     members: Vec<Member>,
     sightings: &BTreeMap<NodeId, LastSeen>,
+    delivered: &BTreeMap<NodeId, SystemTime>,
 ) -> Vec<Node> {
     let members = BTreeMap::from_iter(members.into_iter().map(|member| (member.node, member)));
     let describe = |id: Option<NodeId>, peer| {
@@ -141,7 +150,10 @@ pub(crate) fn gather(
         let by = sighting
             .and_then(|sighting| members.get(&sighting.by))
             .map(|depot| depot.name.clone());
-        describe(id, id.and_then(|id| members.get(&id)), peer, sighting, by)
+        Node {
+            delivered_through: id.and_then(|id| delivered.get(&id)).copied().map(seconds),
+            ..describe(id, id.and_then(|id| members.get(&id)), peer, sighting, by)
+        }
     };
     let met = BTreeSet::from_iter(peers.iter().filter_map(|peer| peer.node));
     let others = members
@@ -202,6 +214,8 @@ fn describe(
         last_seen_at,
         last_seen_by,
         last_synced_at: peer.and_then(|peer| peer.last_synced_at).map(seconds),
+        delivered_through: None,
+        joined_at: member.map(|it| it.joined_at / 1_000_000),
         traffic: peer.map(|peer| Traffic {
             connected: peer.connected,
             in_sync: peer.in_sync,
@@ -231,7 +245,16 @@ impl Selection {
         nodes
             .iter()
             .for_each(|node| *counts.entry(node.group).or_default() += 1);
-        nodes.retain(|node| self.show == Show::All || node.group == self.show);
+        let show = self.undelivered_days.map_or(self.show, |_| Show::Delivery);
+        let deadline = (self.undelivered_days)
+            .map(|days| seconds(SystemTime::now()).saturating_sub(u64::from(days) * 86_400));
+        nodes.retain(|node| match show {
+            Show::All => true,
+            Show::Delivery => {
+                (node.owes_since()).is_some_and(|since| deadline.is_none_or(|it| since <= it))
+            }
+            group => node.group == group,
+        });
 
         // The length puts tablet-9 before tablet-10.
         let absence = |node: &Node| node.last_seen_at.filter(|_| self.show == Show::Offline);
@@ -242,6 +265,7 @@ impl Selection {
         };
         nodes.sort_by_cached_key(|node| {
             (
+                node.owes_since().filter(|_| show == Show::Delivery),
                 node.group,
                 absence(node),
                 stem(node),
@@ -271,6 +295,12 @@ impl Selection {
 }
 
 impl Node {
+    /// The time of the oldest work that it may not have delivered. `None` unless it is a member in good standing.
+    pub fn owes_since(&self) -> Option<u64> {
+        let joined_at = self.joined_at.filter(|_| self.group != Show::ShutOut)?;
+        Some(self.delivered_through.unwrap_or(joined_at))
+    }
+
     fn matches(&self, search: &str) -> bool {
         let mut scopes = self.holds.iter().flat_map(|holds| holds.split(", "));
         self.name.to_lowercase().contains(search)

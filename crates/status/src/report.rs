@@ -67,6 +67,12 @@ pub(crate) struct ThisNode {
     pub holds: String,
     /// Whether `nodes` has the whole fleet, and not just the peers.
     pub lists_fleet: bool,
+    /// Whether it says how far each node has delivered.
+    pub lists_deliveries: bool,
+    /// Whether each of this tablet's depots has lost the rest of the fleet.
+    pub depot_cut_off: bool,
+    /// How far this tablet's clock is behind its own last write.
+    pub clock_behind_seconds: u64,
     pub ready: bool,
     pub waiting_because: Option<String>,
     /// Whether it is ready, and not shut out of its fleet.
@@ -121,6 +127,18 @@ impl Watcher {
         if !unknown.is_empty() {
             let why = siding_net::must_be_upgraded(&unknown);
             warnings.push(format!("It still delivers its work, but {why}."));
+        }
+        if let Some(names) = listed(network.cut_off_depots()) {
+            warnings.push(format!(
+                "{names} can reach no other depot, so this node may lack the fleet's latest changes, and its own work gets no \
+                 further. Check that depot's network."
+            ));
+        }
+        if node.clock_behind_seconds > 0 {
+            warnings.push(format!(
+                "This node's clock is {} behind its own last write, so its writes may lose merges. Set the clock.",
+                crate::wording::duration(node.clock_behind_seconds.into())
+            ));
         }
         warnings.extend(warnings_about_disk(&self.sources.store));
         if let Some(names) = listed(network.missing_scopes()).filter(|_| node.ready) {
@@ -215,7 +233,12 @@ impl Watcher {
             survey,
             rows: Vec::new(),
             lost_rows: Vec::new(),
-            nodes: selection.apply(nodes::gather(&peers, members, &network.last_seen())),
+            nodes: selection.apply(nodes::gather(
+                &peers,
+                members,
+                &network.last_seen(),
+                &network.delivered_through(),
+            )),
         }
     }
 
@@ -253,6 +276,13 @@ impl Watcher {
             holds: own.map_or_else(String::new, |own| own.scopes.to_string()),
             lists_fleet: *snapshot.holdings() == ScopeSet::Everything
                 || network.local_address().is_some(),
+            lists_deliveries: *snapshot.holdings() == ScopeSet::Everything,
+            depot_cut_off: !network.cut_off_depots().is_empty(),
+            clock_behind_seconds: network
+                .clock_lag()
+                .ok()
+                .flatten()
+                .map_or(0, |it| it.as_secs()),
             ready: readiness.is_ok(),
             healthy: readiness.is_ok() && shut_out.is_none(),
             shut_out_because: shut_out.map(|reason| reason.to_string()),

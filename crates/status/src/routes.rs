@@ -41,6 +41,8 @@ type Shared = State<Arc<Site>>;
 struct Visit {
     search: String,
     show: Show,
+    /// As it was typed, so it may be empty.
+    undelivered_days: String,
     page: u32,
     conflicts_page: u32,
     lost_page: u32,
@@ -219,6 +221,7 @@ impl Site {
         let selection = Selection {
             search: visit.search.clone(),
             show: visit.show,
+            undelivered_days: visit.undelivered_days.parse().ok(),
             page: Some(visit.page),
         };
         let mut report = self.watcher.report(&selection, audience(login.as_ref()));

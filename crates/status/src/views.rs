@@ -9,6 +9,7 @@ use minijinja::{Environment, Value, context};
 use serde::Serialize;
 
 use crate::report::Report;
+use crate::wording::duration;
 
 pub(crate) const STYLE: &str = include_str!("views/page.css");
 pub(crate) const SCRIPT: &str = include_str!("views/page.js");
@@ -79,16 +80,6 @@ fn bytes(bytes: u64) -> String {
     {
         Some((size, unit)) => format!("{:.1} {unit}", bytes as f64 / size),
         None => format!("{bytes} B"),
-    }
-}
-
-/// A clock that was set back can make it negative.
-fn duration(seconds: i128) -> String {
-    match seconds.max(0) {
-        seconds @ ..120 => format!("{seconds} s"),
-        seconds @ ..7200 => format!("{} min", seconds / 60),
-        seconds @ ..172_800 => format!("{} h", seconds / 3600),
-        seconds => format!("{} days", seconds / 86_400),
     }
 }
 

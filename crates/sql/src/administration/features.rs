@@ -4,6 +4,7 @@ use siding_members::{Feature, TEST_FEATURE, known_features, listed};
 use siding_tables::{Snapshot, from_members, from_store};
 use siding_values::{Body, Call, Library, Result, Value, error};
 
+use super::events::recording;
 use super::lasting_administrator;
 use crate::functions::void;
 use crate::runner::Runner;
@@ -11,7 +12,7 @@ use crate::runner::Runner;
 pub const COLUMNS: &str = "name text, is_enabled bool, waiting_for _text";
 
 pub fn declare(library: &mut Library) {
-    let enable = Body::Scalar(enable_feature);
+    let enable = Body::Scalar(|call| recording(call, enable_feature));
     (library.declare("siding.enable_feature(name text) -> void", enable))
         .volatile()
         .accepts_null();

@@ -12,8 +12,8 @@ use siding_tables::{Oid, Snapshot, from_members};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
 use super::{
-    advice, attachments, features, from_network, history, lost_updates, removed, retention, row_id,
-    rules,
+    advice, attachments, events, features, from_network, history, invites, lost_updates, removed,
+    retention, row_id, rules,
 };
 use crate::names::SIDING_SCHEMA;
 use crate::runner::Runner;
@@ -45,7 +45,7 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
     (
         "nodes",
         "name text, key text, is_local bool, scopes _text, may_invite bool, may_change_schema bool, shut_out text, \
-         last_seen_at timestamptz, shares_name bool, version text",
+         last_seen_at timestamptz, shares_name bool, version text, delivered_through timestamptz",
         nodes,
     ),
     (
@@ -91,6 +91,8 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
         advice::rows,
     ),
     ("features", features::COLUMNS, features::rows),
+    ("invites", invites::COLUMNS, invites::rows),
+    ("events", events::COLUMNS, events::rows),
 ];
 
 /// The same for those that are too large to be read at once. Their OIDs follow the others'.
@@ -165,7 +167,7 @@ pub fn count(count: u64) -> Value {
     Value::Int(count.try_into().unwrap_or(i64::MAX))
 }
 
-fn time(time: SystemTime) -> Value {
+pub(super) fn time(time: SystemTime) -> Value {
     let micros = time
         .duration_since(SystemTime::UNIX_EPOCH)
         .unwrap_or_default()
@@ -280,6 +282,7 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
     let roster = network.membership().roster();
     let members = roster.members().map_err(from_members)?;
     let shared_names = roster.shared_names(&members).map_err(from_members)?;
+    let delivered = network.delivered_through();
     let row = |member: siding_members::Member| {
         let sharers = shared_names.get(&member.name);
         let shut_out = network.refusal_of(&member);
@@ -308,6 +311,7 @@ fn nodes(runner: &Runner, _: &Snapshot) -> Rows {
                 .is_some_and(|nodes| nodes.contains(&member.node))
                 .into(),
             release.map(|it| it.to_string()).into(),
+            delivered.get(&member.node).copied().map(time).into(),
         ]
     };
     Ok(members.into_iter().map(row).collect())

@@ -72,7 +72,7 @@ pub fn contents_of_schema(catalog: &Catalog, schema: Oid) -> Vec<Oid> {
 }
 
 /// The table or view that an object is part of.
-fn whole(definition: &Definition) -> Option<Oid> {
+pub(super) fn whole(definition: &Definition) -> Option<Oid> {
     match definition {
         Definition::Column(column) => Some(column.table),
         Definition::Index(index) => Some(index.table),
@@ -80,6 +80,10 @@ fn whole(definition: &Definition) -> Option<Oid> {
         Definition::Trigger(trigger) => Some(trigger.table),
         _ => None,
     }
+}
+
+pub(super) fn describe(catalog: &Catalog, object: Oid) -> String {
+    Target::Object(object).describe(catalog)
 }
 
 impl Target {

@@ -27,6 +27,8 @@ pub enum Effect {
     /// With no channel, all of them.
     Unlisten(Option<String>),
     Role(Box<RoleChange>),
+    /// An entry of `siding.events`.
+    Event(Box<siding_net::Event>),
     /// A constraint trigger is to fire before the commit.
     Postponed(Rc<Postponed>),
     /// It has fired, and a rollback of its work makes it due again.
@@ -80,6 +82,19 @@ impl Runner {
             _ => None,
         };
         self.effects.borrow().iter().filter_map(change).collect()
+    }
+
+    /// Has the commit store this transaction's events, and returns them.
+    pub(super) fn stage_events(&self) -> Vec<siding_net::Event> {
+        let mut events = Vec::new();
+        for effect in self.effects.borrow().iter() {
+            if let Effect::Event(event) = effect {
+                let (key, value) = event.to_record();
+                self.transaction.put_local(&key, value);
+                events.push(siding_net::Event::clone(event));
+            }
+        }
+        events
     }
 
     /// The constraint triggers that were postponed and have not fired, in order.

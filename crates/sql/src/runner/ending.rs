@@ -138,6 +138,7 @@ impl Runner {
         self.require_lasting_dependencies()?;
         self.choose_priority()?;
         self.current_snapshot.take();
+        let events = self.stage_events();
         let _notifying = self.take_turn_to_notify()?;
         let logins = &self.engine().logins;
         let end_sessions = |login: &str| self.engine().end_sessions_of(login);
@@ -152,6 +153,9 @@ impl Runner {
             .values
             .replace(Rc::clone(&self.lasting_values.borrow()));
         self.apply_effects();
+        if !events.is_empty() {
+            self.engine().network.note_stored_events(&events);
+        }
         outcome
     }
 

@@ -41,7 +41,7 @@ pub(super) struct Chores {
     /// The first blob that is missing and was not wanted, for lack of room. A scan goes on from it.
     first_skipped: Option<BlobId>,
     /// Whether wants that nobody could supply have been forgotten to make room for others.
-    has_shed: bool,
+    pub has_shed: bool,
     /// Whether scopes are being dropped, so that the marks of their attachments must stay.
     pub is_dropping: bool,
     /// The scopes that stay, from just before such a drop until it is over.

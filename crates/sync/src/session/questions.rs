@@ -5,6 +5,9 @@
 //! names its own batches that bring all that it has by then, which includes the rows that merging
 //! made it move. The asker waits until it has applied those, and until the peer has applied what
 //! *that* merge moved.
+//!
+//! A *probe* is a question in one direction: it names no batch, so the peer names its own at once. It is answered even by a peer that
+//! can take no batch.
 
 use std::collections::VecDeque;
 
@@ -20,12 +23,17 @@ pub struct Ticket(pub(crate) u64);
 /// A peer that asks faster than it is answered has its newest questions merged.
 const MAX_OPEN: usize = 64;
 
+/// A probe's. Every other question has a later one.
+const PROBE: u64 = 0;
+
 /// The questions of one round, in both directions. Each queue is in order of tickets.
 #[derive(Default)]
 pub(crate) struct Questions {
     asked: Ticket,
     ours: VecDeque<Wait>,
     theirs: VecDeque<Wait>,
+    /// The number of the open probe, and the batches that its answer has named.
+    probe: Option<(u64, Option<u64>)>,
 }
 
 /// Waits first for some of the peer's batches to be applied, then on what the store had at that
@@ -48,6 +56,25 @@ impl Questions {
         })
     }
 
+    /// Sends the probe with this number, unless one is open.
+    pub(crate) fn probe(&mut self, number: u64) -> Option<Body> {
+        self.probe.is_none().then(|| {
+            self.probe = Some((number, None));
+            Body::Ask {
+                ticket: PROBE,
+                batches: 0,
+            }
+        })
+    }
+
+    /// The number of the open probe, once all that its answer names is applied.
+    pub(crate) fn take_probed(&mut self, receiver: &Receiver) -> Option<u64> {
+        let is_applied = |(_, batches): &mut (u64, Option<u64>)| {
+            batches.is_some_and(|it| it <= receiver.applied)
+        };
+        self.probe.take_if(is_applied).map(|(number, _)| number)
+    }
+
     pub(crate) fn receive_question(&mut self, ticket: u64, batches: u64) {
         self.theirs.truncate(MAX_OPEN);
         self.theirs.push_back(Wait {
@@ -58,6 +85,12 @@ impl Questions {
     }
 
     pub(crate) fn receive_answer(&mut self, ticket: u64, batches: u64) {
+        if ticket == PROBE {
+            if let Some((_, named)) = &mut self.probe {
+                *named = Some(batches);
+            }
+            return;
+        }
         self.ours.truncate(MAX_OPEN);
         self.ours.push_back(Wait {
             ticket: ticket.min(self.asked.0),

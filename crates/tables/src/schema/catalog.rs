@@ -285,7 +285,7 @@ impl Catalog {
     }
 
     /// The last name of a table, even a dropped one. It has its schema, unless that is `public`.
-    pub(crate) fn listed_name(&self, oid: Oid) -> Option<String> {
+    pub fn listed_name(&self, oid: Oid) -> Option<String> {
         let Definition::Table(stored) = self.objects.any(oid)? else {
             return None;
         };

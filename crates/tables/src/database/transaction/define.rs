@@ -69,6 +69,15 @@ impl Transaction {
         changed.filter(|oid| !is_temporary(*oid)).collect()
     }
 
+    /// Runs `statement`, and tells which of those it has had a part in.
+    pub fn noting_definitions<T>(&self, statement: impl FnOnce() -> T) -> (T, BTreeSet<Oid>) {
+        let earlier = self.state.lock().definitions.len();
+        let outcome = statement();
+        let state = self.state.lock();
+        let changed = state.definitions.iter().skip(earlier).map(|it| it.1);
+        (outcome, changed.filter(|oid| !is_temporary(*oid)).collect())
+    }
+
     /// Runs one statement of DDL. All that it does to an object which it creates is part of that creation.
     pub fn run_ddl<T>(&self, statement: impl FnOnce() -> Result<T>) -> Result<T> {
         let start = self.connection.0.state.lock().tick;

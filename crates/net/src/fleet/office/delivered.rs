@@ -1,0 +1,216 @@
+//! `delivered_through`: the time before which a full depot has all of a node's rows, and their attachments.
+//!
+//! When the [mark](super::ledger) of a node's rows has moved, the depot lists that node's attachments which it lacks. Once it has
+//! those, all is there up to that mark, whatever has been written since. A full depot that keeps no attachments *borrows* the
+//! word of one that does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use siding_store::{BlobId, NodeId, ScopeId, ScopeSet};
+use siding_transport::timer;
+
+use super::ledger::{FILE, Ledger, Moment};
+use crate::Result;
+use crate::node::Node;
+use crate::office_notices::Part;
+
+const REVIEW_PAUSE: Duration = Duration::from_millis(250);
+/// How often the marks that wait for attachments or for a hand-over are looked at.
+const WAITING_INTERVAL: Duration = Duration::from_secs(2);
+const SAVING_PAUSE: Duration = Duration::from_secs(1);
+const SAVING_PAUSE_PER_MARK: Duration = Duration::from_millis(3);
+
+/// For each author, a mark of its rows and the attachments that were lacking then.
+type Waiting = BTreeMap<NodeId, (Moment, BTreeSet<BlobId>)>;
+
+pub(super) async fn keep_reviewing(node: Arc<Node>) {
+    let (mut moved, mut waiting) = (node.office.marks_moved.subscribe(), Waiting::new());
+    let mut reviewed = node.wakers.reviewed.subscribe();
+    loop {
+        let review = move |node: &Arc<Node>| {
+            let lags = node.review_marks(&mut waiting)?;
+            Ok::<_, crate::Error>((lags, waiting))
+        };
+        let lag;
+        (lag, waiting) =
+            (node.blocking(review).await).unwrap_or((Lag::Attachments, Waiting::new()));
+        timer::sleep(REVIEW_PAUSE).await;
+        match lag {
+            Lag::None => _ = moved.changed().await,
+            Lag::Attachments => _ = timer::timeout(WAITING_INTERVAL, moved.changed()).await,
+            Lag::Regions => {
+                let change = async {
+                    timer::sleep(WAITING_INTERVAL).await;
+                    reviewed.changed().await
+                };
+                tokio::select! { _ = moved.changed() => {}, _ = change => {} }
+            }
+        }
+    }
+}
+
+/// What some mark still waits for.
+enum Lag {
+    None,
+    /// The rows of an author's other regions, or a change of the membership.
+    Regions,
+    Attachments,
+}
+
+pub(super) async fn keep_saving(node: Arc<Node>) {
+    let mut moved = node.office.marks_moved.subscribe();
+    loop {
+        _ = moved.changed().await;
+        let count = node.with_ledger(|ledger, _| ledger.marks.len() as u32);
+        timer::sleep(SAVING_PAUSE + SAVING_PAUSE_PER_MARK * count).await;
+        moved.mark_unchanged();
+        let node = node.clone();
+        _ = tokio::task::spawn_blocking(move || node.save_marks()).await;
+    }
+}
+
+impl Node {
+    pub(super) fn with_ledger<T>(&self, work: impl FnOnce(&mut Ledger, Moment) -> T) -> T {
+        let mut ledger = self.office.ledger.lock();
+        let now = ledger.catch_up(&self.store);
+        work(&mut ledger, now)
+    }
+
+    /// Takes in a peer's marks, once this node has all that the peer had in the `fetched` scopes.
+    pub(super) fn take_in_marks(
+        &self,
+        marks: impl IntoIterator<Item = (NodeId, Part, Moment)>,
+        fetched: &ScopeSet,
+    ) {
+        let mut has_moved = false;
+        for (author, part, at) in marks {
+            if let Some(author) = self
+                .authority
+                .member(author)
+                .filter(|it| it.node != self.id)
+            {
+                has_moved |=
+                    self.with_ledger(|ledger, _| ledger.take_in(&author, (part, at), fetched));
+            }
+        }
+        if has_moved {
+            self.office.marks_moved.send_replace(());
+        }
+    }
+
+    pub(super) fn borrows_marks(&self) -> bool {
+        self.holds_everything(self.id) && self.replica.blobs().has_attachment_limit()
+    }
+
+    /// For when a depot has been restored, and so may have lost attachments that it had.
+    pub(super) fn forget_borrowed_marks(&self) {
+        if self.borrows_marks() {
+            self.with_ledger(|it, _| it.marks.retain(|key, _| key.1 != Part::WithAttachments));
+            self.office.marks_moved.send_replace(());
+        }
+    }
+
+    fn review_marks(&self, waiting: &mut Waiting) -> Result<Lag> {
+        let in_regions = self.with_ledger(|ledger, _| {
+            let keys = ledger.marks.keys();
+            Vec::from_iter(
+                keys.filter(|it| it.1 == Part::RowsIn(ScopeId::GLOBAL))
+                    .map(|it| it.0),
+            )
+        });
+        let mut has_moved = false;
+        for author in in_regions
+            .iter()
+            .filter_map(|it| self.authority.member(*it))
+        {
+            has_moved |= self.with_ledger(|ledger, _| ledger.join_regions(&author));
+        }
+        let mut lag = if in_regions.is_empty() {
+            Lag::None
+        } else {
+            Lag::Regions
+        };
+
+        if self.holds_everything(self.id) && self.is_depot(self.id) && !self.borrows_marks() {
+            let (delivered, is_all) = self.marks_with_attachments(waiting)?;
+            if !is_all {
+                lag = Lag::Attachments;
+            }
+            self.with_ledger(|ledger, _| {
+                for (author, at) in delivered {
+                    // The marks may have been forgotten meanwhile.
+                    if ledger.mark(author, Part::AllRows) >= Some(at) {
+                        has_moved |= ledger.raise(author, Part::WithAttachments, at);
+                    }
+                }
+            });
+        }
+        if has_moved {
+            self.office.marks_moved.send_replace(());
+        }
+        Ok(lag)
+    }
+
+    /// The marks of rows whose attachments have now come, and whether that is all of them.
+    fn marks_with_attachments(
+        &self,
+        waiting: &mut Waiting,
+    ) -> Result<(Vec<(NodeId, Moment)>, bool)> {
+        // Before the attachments are listed, or the list could lack those of the latest rows.
+        let ahead = self.with_ledger(|ledger, _| {
+            let of_rows = ledger
+                .marks
+                .iter()
+                .filter(|(key, _)| key.1 == Part::AllRows);
+            let mut ahead = Vec::from_iter(of_rows.map(|(key, at)| (key.0, *at)));
+            ahead.retain(|(author, at)| ledger.mark(*author, Part::WithAttachments) < Some(*at));
+            ahead
+        });
+        if ahead.is_empty() {
+            return Ok((ahead, true));
+        }
+        let Some(lacking) = self.replica.blobs().lacking_values()? else {
+            return Ok((Vec::new(), false));
+        };
+        let (mut earlier, mut delivered) = (std::mem::take(waiting), Vec::new());
+        for (author, rows_at) in ahead {
+            let lacks = lacking.of(author);
+            match earlier.remove(&author) {
+                _ if lacks.is_empty() => delivered.push((author, rows_at)),
+                Some(open) if !open.1.is_disjoint(&lacks) => _ = waiting.insert(author, open),
+                done => {
+                    delivered.extend(done.map(|(at, _)| (author, at)));
+                    waiting.insert(author, (rows_at, lacks));
+                }
+            }
+        }
+        Ok((delivered, waiting.is_empty()))
+    }
+
+    pub fn save_marks(&self) {
+        let (is_empty, bytes) = self.with_ledger(|it, _| (it.marks.is_empty(), it.to_bytes()));
+        if (!is_empty || self.store.spare(FILE).is_some())
+            && let Err(error) = self.store.keep_spare(FILE, &bytes)
+        {
+            tracing::warn!(%error, "could not save how far the nodes have delivered; check the disk's free space");
+        }
+    }
+
+    /// It is empty but on a full depot.
+    pub fn delivered_through(&self) -> BTreeMap<NodeId, SystemTime> {
+        if !self.holds_everything(self.id) {
+            return BTreeMap::new();
+        }
+        self.with_ledger(|ledger, now| {
+            let whole = ledger
+                .marks
+                .iter()
+                .filter(|(key, _)| key.1 == Part::WithAttachments);
+            let times = whole.map(|(key, at)| (key.0, *at)).chain([(self.id, now)]);
+            let time = |at| SystemTime::UNIX_EPOCH + Duration::from_micros(ledger.wall_time(at));
+            times.map(|(node, at)| (node, time(at))).collect()
+        })
+    }
+}

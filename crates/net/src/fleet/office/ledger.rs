@@ -1,0 +1,148 @@
+//! The *marks*: for each part of each node's work, the time before which all of it is on this node's own disk.
+//!
+//! They are kept in a file beside the database, as the [sightings](crate::fleet::last_seen) are. They are forgotten when the
+//! database has gone back, so no restore leaves a mark that is not true.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use siding_members::Member;
+use siding_store::{NodeId, ScopeId, ScopeSet, Store};
+
+use crate::greeting::encode;
+use crate::office_notices::Part;
+
+pub(super) const FILE: &str = "delivered";
+/// A wall clock that falls behind the monotonic one by less than this has not been set.
+const LEAST_STEP: Duration = Duration::from_secs(1);
+
+/// Microseconds of a clock that is never set back: the wall clock, plus all that it has been. So no mark seems younger than it is.
+pub(super) type Moment = i64;
+pub(super) type MarkTable = BTreeMap<(NodeId, Part), Moment>;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Ledger {
+    incarnation: u64,
+    /// How far the wall clock has been set back in all.
+    set_back: i64,
+    last_reading: Moment,
+    #[serde(skip, default = "Instant::now")]
+    last_read_at: Instant,
+    pub marks: MarkTable,
+}
+
+impl Ledger {
+    /// A file that cannot be read costs only the marks.
+    pub fn load(store: &Store) -> Self {
+        let saved = postcard::from_bytes(&store.spare(FILE).unwrap_or_default());
+        saved.unwrap_or_else(|_| Self {
+            incarnation: store.incarnation(),
+            set_back: 0,
+            last_reading: 0,
+            last_read_at: Instant::now(),
+            marks: MarkTable::new(),
+        })
+    }
+
+    pub fn to_bytes(&self) -> bytes::Bytes {
+        encode(self)
+    }
+
+    /// Takes in what has happened to the database and to the clock, and tells the time. It comes before every other use.
+    pub fn catch_up(&mut self, store: &Store) -> Moment {
+        if std::mem::replace(&mut self.incarnation, store.incarnation()) != self.incarnation {
+            self.marks.clear();
+        }
+        let wall = (store.options().clock)() as i64;
+        let expected = self.last_reading + self.last_read_at.elapsed().as_micros() as i64;
+        let lag = expected - (wall + self.set_back);
+        if lag > LEAST_STEP.as_micros() as i64 {
+            self.set_back += lag;
+        }
+        (self.last_reading, self.last_read_at) = (wall + self.set_back, Instant::now());
+        self.last_reading
+    }
+
+    /// In microseconds since 1970, by the wall clock as it is set now.
+    pub fn wall_time(&self, moment: Moment) -> u64 {
+        (moment - self.set_back).max(0) as u64
+    }
+
+    pub fn mark(&self, node: NodeId, part: Part) -> Option<Moment> {
+        self.marks.get(&(node, part)).copied()
+    }
+
+    /// Tells whether the mark has moved.
+    pub fn raise(&mut self, node: NodeId, part: Part, to: Moment) -> bool {
+        let is_later = self.mark(node, part) < Some(to);
+        if is_later {
+            self.marks.insert((node, part), to);
+        }
+        is_later
+    }
+
+    /// Takes in that a peer had `part` of the author's work up to `at`, and that this node has all that the peer had in the `fetched` scopes.
+    pub fn take_in(
+        &mut self,
+        author: &Member,
+        (part, at): (Part, Moment),
+        fetched: &ScopeSet,
+    ) -> bool {
+        let node = author.node;
+        if *fetched == ScopeSet::Everything && !matches!(part, Part::RowsIn(_)) {
+            return self.raise(node, part, at) | self.join_regions(author);
+        }
+        let Some(mut regions) = regions(&author.holdings).filter(|_| part != Part::WithAttachments)
+        else {
+            return false;
+        };
+        let has_own_regions = regions.len() > 1;
+        regions.retain(|it| fetched.has_region_of(*it));
+        let is_of_interest = regions.len() > 1 || !has_own_regions;
+        if !is_of_interest || self.mark(node, Part::AllRows) >= Some(at) {
+            return false;
+        }
+        let mut has_moved = false;
+        for region in regions.into_iter().map(Part::RowsIn) {
+            if part == Part::AllRows || part == region {
+                has_moved |= self.raise(node, region, at);
+            }
+        }
+        has_moved | self.join_regions(author)
+    }
+
+    /// Raises the mark of all of the author's rows to the earliest of its regions'.
+    pub fn join_regions(&mut self, author: &Member) -> bool {
+        let (node, held) = (author.node, regions(&author.holdings));
+        // A tablet may have work in a scope that it has lost, until a depot notes that it has handed that over.
+        let may_owe_others = !author.role().is_depot()
+            && author.lapses_at.is_none()
+            && regions(&author.ever_held) != held;
+        let marks = held
+            .iter()
+            .flatten()
+            .map(|it| self.mark(node, Part::RowsIn(*it)));
+        let earliest = marks.min().flatten().filter(|_| !may_owe_others);
+        let has_moved = earliest.is_some_and(|it| self.raise(node, Part::AllRows, it));
+
+        let whole = self.mark(node, Part::AllRows);
+        let of_regions = (node, Part::RowsIn(ScopeId::GLOBAL))..(node, Part::AllRows);
+        let outdated = self
+            .marks
+            .extract_if(of_regions, |_, at| Some(*at) <= whole);
+        outdated.for_each(drop);
+        has_moved
+    }
+}
+
+/// The global scope, and the first id of each region in `scopes`. `None` for everything.
+fn regions(scopes: &ScopeSet) -> Option<Vec<ScopeId>> {
+    let ScopeSet::Only(scopes) = scopes else {
+        return None;
+    };
+    let mut regions = vec![ScopeId::GLOBAL];
+    regions.extend(scopes.iter().map(|it| *it.region_range().start()));
+    regions.dedup();
+    Some(regions)
+}

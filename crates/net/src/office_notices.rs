@@ -1,0 +1,50 @@
+//! What nodes tell each other for the office's view of the fleet. None of it is sent to 0.6.0.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use siding_store::{NodeId, ScopeId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OfficeNotice {
+    /// Asks for one [`OfficeNotice::Marks`], as soon as the receiver has any that it has not sent.
+    AskForMarks {
+        with_attachments: bool,
+    },
+    Marks(Marks),
+    /// The sum of the hashes of the sender's events, for each stretch of time. The receiver is to send those that differ, and all new ones.
+    EventSums(BTreeMap<u16, u64>),
+    Events(Vec<Event>),
+    /// From a depot to a tablet: whether it has lost contact with every other depot.
+    CutOff(bool),
+}
+
+/// A part of one node's work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Part {
+    /// Its rows in the global scope, or in the region whose ids begin with this one.
+    RowsIn(ScopeId),
+    AllRows,
+    WithAttachments,
+}
+
+/// Up to when the sender has parts of other nodes' work. It has only durations, so no two clocks need agree.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Marks {
+    /// The milliseconds, at the least, for which the question has waited.
+    pub(crate) waited: u64,
+    /// The sender has all of that part which is older than so many milliseconds.
+    pub(crate) ages: Vec<(NodeId, Part, u64)>,
+}
+
+/// One change of the schema, the rules, the roles or the membership.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Event {
+    /// Microseconds since 1970.
+    pub at: u64,
+    /// The name of the depot that made it.
+    pub node: String,
+    pub login: String,
+    pub action: String,
+    pub detail: String,
+}
