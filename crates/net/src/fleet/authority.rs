@@ -428,6 +428,11 @@ impl siding_sync::Authority for Authority {
             .is_ok_and(|census| census.has_enough_copies(scope, takers))
     }
 
+    fn is_a_counted_copy(&self) -> bool {
+        self.member(self.store.node())
+            .is_some_and(|own| own.was_depot())
+    }
+
     fn may_go_back(&self, peer: &NodeId) -> bool {
         self.mending.lock().contains(peer)
     }
@@ -652,5 +657,10 @@ impl siding_sync::Review for Verdicts {
     fn lowered(&self, dependency: &Dependency) -> Dependency {
         self.ask(|review| review.roster().lowered(dependency))
             .unwrap_or(*dependency)
+    }
+
+    fn is_released_without_bound(&self, dependency: &Dependency) -> bool {
+        self.ask(|review| review.roster().is_released_without_bound(dependency))
+            .unwrap_or(false)
     }
 }
