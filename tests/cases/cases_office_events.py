@@ -21,6 +21,12 @@ STEPS = [
     ("CREATE ROLE clerk LOGIN PASSWORD 'hunter2'", "CREATE ROLE", "role clerk"),
     ("GRANT pg_write_all_data TO clerk", "GRANT ROLE", "role pg_write_all_data to clerk"),
     ("GRANT USAGE ON SCHEMA public TO clerk", "GRANT", "usage on schema public to clerk"),
+    ("GRANT SELECT ON visits TO clerk", "GRANT", "select on table visits to clerk"),
+    ("ALTER TABLE visits OWNER TO clerk", "ALTER TABLE", "table visits to owner clerk"),
+    ("ALTER TABLE visits ENABLE ROW LEVEL SECURITY", "ALTER TABLE", "table visits"),
+    ("CREATE POLICY own ON visits USING (true)", "CREATE POLICY", "policy own on table visits"),
+    ("REASSIGN OWNED BY clerk TO siding", "REASSIGN OWNED", "all that clerk owns to owner siding"),
+    ("SELECT siding.allow_on_tablets('clerk')", "siding.allow_on_tablets", "role => clerk, allowed => true"),
     ("ALTER ROLE clerk PASSWORD 'hunter3'", "ALTER ROLE", "role clerk"),
     ("CREATE TABLE IF NOT EXISTS visits (id int)", None, None),
     ("CREATE TEMPORARY TABLE scratch (id int)", None, None),
@@ -37,6 +43,8 @@ def events_name_each_change_that_was_committed(f):
         for statement, _, _ in STEPS:
             conn.execute(statement)
     f.expect(office.state("ALTER TABLE visits ADD mark int") == "42701", "set-up: the statement did not fail")
+    for view in ("events", "invites"):
+        f.expect(office.state(f"SET ROLE clerk; SELECT * FROM siding.{view}") == "42501", f"private: an ordinary role can read siding.{view}")
     office.kill()
     office.start()
     found, expected = office.rows(CHANGES), [("office", "siding", action, detail) for _, action, detail in STEPS if action]

@@ -84,6 +84,10 @@ impl Census {
             .find(|it| it.node == node)
     }
 
+    pub fn all_depots(&self) -> impl Iterator<Item = NodeId> {
+        self.depots.iter().map(|it| it.node)
+    }
+
     /// The scope that some member has been given, and that `scope` is, or is a period of.
     pub fn region_of(&self, scope: ScopeId) -> Option<ScopeId> {
         let mut named = self.names.range(scope.region_range());

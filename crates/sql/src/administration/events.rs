@@ -67,6 +67,7 @@ pub(super) fn recording<T>(call: &Call, body: impl FnOnce(&Call) -> Result<T>) -
 
 /// The membership itself says when each node joined, so that needs no record.
 pub fn rows(runner: &Runner, _: &Snapshot) -> Result<Vec<Vec<Value>>> {
+    runner.check_superuser("read siding.events")?;
     let (network, mut rows) = (&runner.engine().network, Vec::new());
     let roster = network.membership().roster();
     let own = roster.local().map_err(from_members)?;

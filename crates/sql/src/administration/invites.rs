@@ -46,6 +46,7 @@ fn cancel_invite(call: &Call) -> Result<Value> {
 }
 
 pub fn rows(runner: &Runner, _: &Snapshot) -> Result<Vec<Vec<Value>>> {
+    runner.check_superuser("read siding.invites")?;
     let at = |since_1970| time(SystemTime::UNIX_EPOCH + since_1970);
     let row = |invite: ListedInvite| {
         let scopes = match &invite.scopes {

@@ -93,6 +93,7 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
     ("features", features::COLUMNS, features::rows),
     ("invites", invites::COLUMNS, invites::rows),
     ("events", events::COLUMNS, events::rows),
+    ("roles", super::roles::COLUMNS, super::roles::rows),
 ];
 
 /// The same for those that are too large to be read at once. Their OIDs follow the others'.

@@ -11,17 +11,21 @@ use super::object::noun;
 use crate::runner::Runner;
 
 impl Runner {
-    /// Records a statement that has just changed these objects of the catalog `before` it, or else roles or rights.
+    /// Records a statement that has just changed these objects of the catalog `before` it, or roles or rights.
     pub(super) fn record_definition(
         &self,
         statement: &Written,
         before: &Catalog,
         changed: &BTreeSet<Oid>,
     ) {
-        let detail = self.describe_rights(statement);
-        if let Some(detail) = detail.or_else(|| describe_changes(before, &self.catalog(), changed))
-        {
-            self.record_event(&super::tag(statement), detail);
+        let changes = describe_changes(before, &self.catalog(), changed);
+        let details = Vec::from_iter(
+            [self.describe_rights(statement), changes]
+                .into_iter()
+                .flatten(),
+        );
+        if !details.is_empty() {
+            self.record_event(&super::tag(statement), details.join("; "));
         }
     }
 
@@ -62,10 +66,26 @@ impl Runner {
             Written::SetOwner { object, owner } if !self.is_temporary_object(object) => {
                 format!(
                     "{} to owner {}",
-                    self.describe_written(object),
+                    describe_written(object),
                     self.role_name(owner)
                 )
             }
+            Written::AlterTable(alter) if !self.names_temporary_relation(&alter.name) => {
+                let owner = alter.actions.iter().rev().find_map(|action| match action {
+                    ast::TableAction::Owner(owner) => Some(self.role_name(owner)),
+                    _ => None,
+                })?;
+                let relation = ast::Object::Relation(alter.kind, alter.name.clone());
+                format!("{} to owner {owner}", describe_written(&relation))
+            }
+            Written::ReassignOwned { roles, heir } => {
+                format!(
+                    "all that {} owns to owner {}",
+                    names(roles),
+                    self.role_name(heir)
+                )
+            }
+            Written::DropOwned { roles, .. } => format!("all that {} owns or may do", names(roles)),
             Written::Grant(grant) => {
                 let privileges = Vec::from_iter(grant.privileges.iter().map(|it| it.0.as_str()));
                 let privileges = if privileges.is_empty() {
@@ -75,8 +95,7 @@ impl Runner {
                 };
                 let objects = match &grant.target {
                     ast::GrantTarget::Objects(objects) => {
-                        Vec::from_iter(objects.iter().map(|it| self.describe_written(it)))
-                            .join(", ")
+                        Vec::from_iter(objects.iter().map(describe_written)).join(", ")
                     }
                     ast::GrantTarget::AllTablesIn(schemas) => {
                         format!("all tables in {}", schemas.join(", "))
@@ -84,10 +103,10 @@ impl Runner {
                     ast::GrantTarget::AllSequencesIn(schemas) => {
                         format!("all sequences in {}", schemas.join(", "))
                     }
-                    ast::GrantTarget::AllRoutinesIn(.., schemas) => {
+                    ast::GrantTarget::AllRoutinesIn(_, schemas) => {
                         format!("all routines in {}", schemas.join(", "))
                     }
-                    _ => "future objects".to_owned(),
+                    ast::GrantTarget::Future { .. } => "future objects".to_owned(),
                 };
                 format!(
                     "{privileges} on {objects} {} {}",
@@ -98,15 +117,25 @@ impl Runner {
             _ => return None,
         })
     }
+}
 
-    fn describe_written(&self, object: &ast::Object) -> String {
-        let catalog = self.catalog();
-        let found = self
-            .object(object)
-            .ok()
-            .and_then(|oid| name_in(&catalog, oid));
-        found.unwrap_or_else(|| noun(object).to_owned())
-    }
+/// As the statement names it. Looking it up again would take a lock.
+fn describe_written(object: &ast::Object) -> String {
+    use ast::Object::*;
+    let name = match object {
+        Relation(_, name) | Type(name) | Domain(name) | Collation(name) => name.to_string(),
+        Function(signature) => signature.name.to_string(),
+        Schema(name) | Extension(name) | Database(name) | Role(name) => name.clone(),
+        Column { table, name }
+        | Constraint { table, name }
+        | Trigger { table, name }
+        | Policy { table, name }
+        | DomainConstraint {
+            domain: table,
+            name,
+        } => format!("{table}.{name}"),
+    };
+    format!("{} {name}", noun(object))
 }
 
 fn describe_changes(before: &Catalog, after: &Catalog, changed: &BTreeSet<Oid>) -> Option<String> {
