@@ -23,7 +23,7 @@ STEPS = [
     ("GRANT USAGE ON SCHEMA public TO clerk", "GRANT", "usage on schema public to clerk"),
     ("GRANT SELECT ON visits TO clerk", "GRANT", "select on table visits to clerk"),
     ("ALTER TABLE visits OWNER TO clerk", "ALTER TABLE", "table visits to owner clerk"),
-    ("ALTER TABLE visits ENABLE ROW LEVEL SECURITY", "ALTER TABLE", "table visits"),
+    ("ALTER TABLE visits ENABLE ROW LEVEL SECURITY", "ALTER TABLE", "rights on table visits"),
     ("CREATE POLICY own ON visits USING (true)", "CREATE POLICY", "policy own on table visits"),
     ("REASSIGN OWNED BY clerk TO siding", "REASSIGN OWNED", "all that clerk owns to owner siding"),
     ("SELECT siding.allow_on_tablets('clerk')", "siding.allow_on_tablets", "role => clerk, allowed => true"),

@@ -56,8 +56,9 @@ impl Runner {
         self.changing_schema(|| {
             let (transaction, before) = (&self.transaction, self.catalog());
             let run = || transaction.run_ddl(|| self.apply_ddl(statement, inputs));
-            let (tag, changed) = transaction.noting_definitions(run);
-            tag.inspect(|_| self.record_definition(statement, &before, &changed))
+            let ((tag, changed), has_rights) =
+                self.noting_rights(|| transaction.noting_definitions(run));
+            tag.inspect(|_| self.record_definition(statement, &before, &changed, has_rights))
         })
     }
 

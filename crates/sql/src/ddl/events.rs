@@ -17,13 +17,22 @@ impl Runner {
         statement: &Written,
         before: &Catalog,
         changed: &BTreeSet<Oid>,
+        has_rights: bool,
     ) {
         let changes = describe_changes(before, &self.catalog(), changed);
-        let details = Vec::from_iter(
+        let mut details = Vec::from_iter(
             [self.describe_rights(statement), changes]
                 .into_iter()
                 .flatten(),
         );
+        // Such as turning row-level security on.
+        if has_rights
+            && details.is_empty()
+            && let Written::AlterTable(alter) = statement
+            && !self.names_temporary_relation(&alter.name)
+        {
+            details.push(format!("rights on table {}", alter.name));
+        }
         if !details.is_empty() {
             self.record_event(&super::tag(statement), details.join("; "));
         }

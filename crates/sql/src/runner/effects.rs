@@ -85,6 +85,15 @@ impl Runner {
         self.effects.borrow().iter().filter_map(change).collect()
     }
 
+    /// Runs `statement`, and tells whether it has stated anything about a role or a privilege.
+    pub fn noting_rights<T>(&self, statement: impl FnOnce() -> T) -> (T, bool) {
+        let earlier = self.effects.borrow().len();
+        let outcome = statement();
+        let effects = self.effects.borrow();
+        let mut added = effects.iter().skip(earlier);
+        (outcome, added.any(|it| matches!(it, Effect::Right(_))))
+    }
+
     /// Has the commit store this transaction's events, and returns them.
     pub(super) fn stage_events(&self) -> Vec<siding_net::Event> {
         let mut events = Vec::new();
