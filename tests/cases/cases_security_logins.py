@@ -3,7 +3,7 @@
 import psycopg
 
 import fleet
-from rig import case, until
+from rig import case, expected_failure, until
 from steps_security import APP, attempt, log_in
 
 
@@ -194,13 +194,12 @@ def only_a_depots_superuser_writes_functions_that_administer_elsewhere(f):
     f.expect(states == [None, "42501"], f"authors: the calls gave {states}")
 
 
-@case("hole", "SEC-130")
-def dropped_login_comes_back_in_a_database_that_is_kept(f):
+def log_is_lost_after_a_drop(f, is_upgraded):
     """The log is lost with all that could tell of it, so the database is not replaced. The spare copies of the node's own logins are sound."""
-    f.adds_previous = True
-    depot = f.add("depot")
+    depot = f.add("depot", previous=is_upgraded)
     depot.run(["CREATE TABLE t (note text)", "CREATE USER dismissed PASSWORD 'known'"])
-    depot.upgrade()
+    if is_upgraded:
+        depot.upgrade()
     depot.stop()
     depot.start()
     depot.run(["DROP USER dismissed", "CREATE USER hired PASSWORD 'other'"])
@@ -212,6 +211,19 @@ def dropped_login_comes_back_in_a_database_that_is_kept(f):
         found = depot.start().rows("SELECT rolname FROM pg_roles WHERE rolname IN ('dismissed', 'hired')")
         f.expect(found == [("hired",)], f"logins: {found} at the {start} start")
         depot.stop()
+
+
+@case("hole", "SEC-130")
+def own_dropped_login_stays_away_from_a_database_that_is_kept(f):
+    """Without the feature `roles`, a depot's logins are its own."""
+    log_is_lost_after_a_drop(f, is_upgraded=True)
+
+
+@expected_failure
+@case("hole", "ROLES-1")
+def dropped_login_comes_back_in_a_database_that_is_kept(f):
+    """The same for roles of the fleet."""
+    log_is_lost_after_a_drop(f, is_upgraded=False)
 
 
 @case("hole", "SEC-25")
