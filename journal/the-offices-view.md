@@ -34,6 +34,9 @@ too late until the tablet has offered the files again.
 
 An attachment that is listed as lost no longer holds the time up. Otherwise one damaged file would keep a tablet on the list for good, with nothing that an operator could do.
 
+The random run passed five seeds. One fixed case failed at first: the office gave a time for a tablet whose second depot was stopped. The office did have the row, which had found another way,
+so the case now cuts that depot off instead. What the probes cost a resync has not been measured, and they are not in the simulation.
+
 ## Invites
 
 A cancellation is the cell that revokes an invite. 0.6.0 heeds that and passes it on, also as a notice, so it needs no feature. A cell of its own would have given a better message, and 0.6.0 would have ignored it.
@@ -52,6 +55,7 @@ Every depot must have them, and no tablet.
 
 So they are local records under their hashes, committed with their change, and depots compare sums by stretches of time. They are not signed: a stolen depot can add one under any name, but alter none.
 One place sees every statement (`Runner::define`), one every rule (`changing_schema`), and `recording` wraps the calls that commit by themselves.
+Turning row-level security on changes no definition, and was missed until a case listed it.
 
 ## A depot that is cut off, and a clock that is behind
 
