@@ -26,6 +26,7 @@ mod features;
 mod format_2;
 mod head_office;
 mod invite;
+mod invite_list;
 mod lapse;
 mod latecomers;
 mod layout;
@@ -58,6 +59,7 @@ pub use features::{
 };
 pub use head_office::LastFullDepot;
 pub use invite::Invite;
+pub use invite_list::ListedInvite;
 pub use lapse::Relinquishment;
 pub use layout::{RELEASES, SCHEMA_LINKS, SIGNED_FLOORS, cells_of_rights, may_change_scopes};
 pub use lineage::Lineage;

@@ -14,6 +14,7 @@ mod column;
 mod constraint;
 mod default_arguments;
 mod dependency;
+mod events;
 mod expression;
 mod grant;
 mod index;
@@ -53,8 +54,11 @@ impl Runner {
     /// Runs a statement of DDL, and gives its tag.
     pub fn define(&self, statement: &Written, inputs: Inputs) -> Result<Cow<'static, str>> {
         self.changing_schema(|| {
-            self.transaction
-                .run_ddl(|| self.apply_ddl(statement, inputs))
+            let (transaction, before) = (&self.transaction, self.catalog());
+            let run = || transaction.run_ddl(|| self.apply_ddl(statement, inputs));
+            let ((tag, changed), has_rights) =
+                self.noting_rights(|| transaction.noting_definitions(run));
+            tag.inspect(|_| self.record_definition(statement, &before, &changed, has_rights))
         })
     }
 

@@ -26,6 +26,8 @@ pub enum Effect {
     Listen(String),
     /// With no channel, all of them.
     Unlisten(Option<String>),
+    /// An entry of `siding.events`.
+    Event(Box<siding_net::Event>),
     /// Something has been stated about a role or a privilege.
     Right(Box<Change>),
     /// A constraint trigger is to fire before the commit.
@@ -81,6 +83,28 @@ impl Runner {
             _ => None,
         };
         self.effects.borrow().iter().filter_map(change).collect()
+    }
+
+    /// Runs `statement`, and tells whether it has stated anything about a role or a privilege.
+    pub fn noting_rights<T>(&self, statement: impl FnOnce() -> T) -> (T, bool) {
+        let earlier = self.effects.borrow().len();
+        let outcome = statement();
+        let effects = self.effects.borrow();
+        let mut added = effects.iter().skip(earlier);
+        (outcome, added.any(|it| matches!(it, Effect::Right(_))))
+    }
+
+    /// Has the commit store this transaction's events, and returns them.
+    pub(super) fn stage_events(&self) -> Vec<siding_net::Event> {
+        let mut events = Vec::new();
+        for effect in self.effects.borrow().iter() {
+            if let Effect::Event(event) = effect {
+                let (key, value) = event.to_record();
+                self.transaction.put_local(&key, value);
+                events.push(siding_net::Event::clone(event));
+            }
+        }
+        events
     }
 
     /// The constraint triggers that were postponed and have not fired, in order.
