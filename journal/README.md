@@ -126,6 +126,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 ## Operating and checking
 
 - [Moving in, watching and backing up](operating.md)
+- [The office's view of the fleet](the-offices-view.md)
 - [Upgrading in place](upgrades.md)
 - [Converting the data of 0.1.0](converting-format-2.md)
 - [What earlier releases left wrong](earlier-releases.md), and [updates of 0.3.0 that lose after the upgrade](first-meetings.md)
