@@ -29,13 +29,14 @@ They ran at loads of 100 to 250 on 32 cores, and the first two were cut short fo
 | An insert's entry lacked values | HISTORY-1, an old bug. The load let a collection fall within the case. |
 | A thief deleted a row | It was the thief's own, which a holder may delete. The test passed only if the mate missed the claim. |
 | A restored depot held nothing back | The rig had taken a second backup, after the move. |
+| The head office lacked a photograph, once in 36 runs | By inference, the case took a partial file for the whole, and killed both keepers. They still had it. |
 | Two nodes differed | They had agreed for a moment before a mate's rows came. |
 | `pgbench` printed no rate | By inference, no transaction had ended within its one second. |
 | STRESS-9 passed unexpectedly | By inference, the upload began after the case's 20 s. It failed as expected twice, and now waits longer. |
 | A test's sessions were too old for a new fleet | A new fleet now enables its features. |
 | Two scripts, two pages of the manual, a seed's roles and two comparisons with PostgreSQL | They were run on roles and ageing before those were finished. |
 
-[The second reading](second-reading.md) has the verdicts on most changed checks. These have none: the mate in `resumed_batch_behind_a_large_value_spins`, STRESS-9's wait, the repair that
+[The second reading](second-reading.md) has the verdicts on most changed checks. These have none: the mate in `resumed_batch_behind_a_large_value_spins`, STRESS-9's wait, CORE-435's wait for a whole file, the repair that
 `features_come_in_the_middle_of_an_upgrade_under_load` allows, the mate's wait in the seeded run of ageing, the two cases that had demanded DROP-1 and CORE-122, and the cases that roles changed.
 
 ## The length of the tests

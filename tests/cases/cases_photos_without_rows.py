@@ -131,7 +131,7 @@ def keepers_that_give_up_a_scope_hand_over_its_deleted_photographs(f):
     set_mode(office, "all")
     back_up(f, office)  # Or the scope would only be hidden.
     office.run([f"SELECT siding.set_scopes('{name}', ARRAY['3'])" for name in ("east", "north")])
-    f.expect(until(lambda: files(office), 60), "handed over: the head office has no file")
+    f.expect(until(lambda: [it for it in files(office) if not it.suffix], 60), "handed over: the head office has no whole file")
     east.kill()
     north.kill()
     undo_and_read(f, office)
