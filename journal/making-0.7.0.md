@@ -31,6 +31,7 @@ They ran at loads of 100 to 250 on 32 cores, and all three were cut short for ne
 | A restored depot held nothing back | The rig had taken a second backup, after the move. |
 | The head office lacked a photograph, once in 36 runs | By inference, the case took a partial file for the whole, and killed both keepers. They still had it. |
 | A hotspot's crews downloaded 3.0 MB, where 2.4 are allowed | Not proved, and nothing was changed. Two more runs took 1.1 and 1.2 MB. The failed one fell in a spike of load, in which a depot challenges healthy uploads. |
+| A lapsed depot's crew could not deliver | An invite now states its scopes for `siding.invites`, and other depots refused that cell as a late change. By reading, one of 0.6.0 still does. |
 | Two nodes differed | They had agreed for a moment before a mate's rows came. |
 | `pgbench` printed no rate | By inference, no transaction had ended within its one second. |
 | STRESS-9 passed unexpectedly | By inference, the upload began after the case's 20 s. It failed as expected twice, and now waits longer. |

@@ -35,6 +35,13 @@ impl Roster {
         if key.table == layout::INVITES && cell.column == layout::BOOKING {
             return self.judge_late_booking(key, cell);
         }
+        // It comes with a booking, and is only listed.
+        if key.table == layout::INVITES && cell.column == layout::OFFERED {
+            return Ok(match self.document(key)?.value(layout::OFFERED) {
+                Some(known) if *known != *cell.value => Verdict::Refuse,
+                _ => Verdict::Harmless,
+            });
+        }
         let Some(certificate) = Certificate::decode(&cell.value) else {
             return Ok(Verdict::Refuse);
         };
