@@ -205,6 +205,8 @@ pub(crate) struct Timing {
     pub interval: Duration,
     /// Whether its connection has fallen silent.
     pub is_silent: bool,
+    /// Whether its sender is a tablet that shares a local network with others, and so is busy with their rows too.
+    pub is_in_crew: bool,
     /// How many races it has won, and until when it may drag on the strength of the last.
     pub races_won: u32,
     pub spared_until: Option<Instant>,
@@ -220,6 +222,7 @@ impl Timing {
             kept_at: None,
             interval: Duration::ZERO,
             is_silent: false,
+            is_in_crew: false,
             races_won: 0,
             spared_until: None,
         }

@@ -217,3 +217,26 @@ fn a_depot_takes_over_from_a_slow_mate_only_after_forty_seconds() {
         fleet.pass(Duration::from_secs(2));
     }
 }
+
+#[test]
+fn a_depot_takes_over_from_a_mate_that_pauses_after_forty_seconds_and_from_a_silent_one_at_once() {
+    for (falls_silent_at, taken_over_at) in [(60, 40), (6, 6)] {
+        let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "a"]);
+        fleet.insert(2, "a", 8000);
+        fleet.sync(2, 0);
+        let to_mate = fleet.connect(1, 2);
+        fleet.flights_until(|fleet| fleet.status(to_mate, 0).rows_received > 0);
+        fleet.link(to_mate).is_silent = true;
+        (fleet.link(to_mate).ends[0].session).set_round_trip(Duration::from_millis(4));
+        let to_depot = fleet.connect(1, 0);
+        (fleet.link(to_depot).ends[0].session).set_round_trip(Duration::from_millis(200));
+        for second in (0..50).step_by(2) {
+            let now = fleet.now;
+            (fleet.link(to_mate).ends[0].session).set_silent(second >= falls_silent_at, now);
+            fleet.settle();
+            let has_all = fleet.rows(1) == 8000;
+            assert_eq!(has_all, second >= taken_over_at, "after {second} s");
+            fleet.pass(Duration::from_secs(2));
+        }
+    }
+}

@@ -113,6 +113,27 @@ fn all_crews_pass_a_depot_that_crawls() {
     assert_eq!(fleet.rows(NORTH), ALL_ROWS);
 }
 
+#[test]
+fn no_crew_sends_again_what_only_waits_for_the_receivers_own_processor() {
+    let mut fleet = delivered_to_south();
+    let delayed = begin_upload(&mut fleet, SOUTH);
+    fleet.link(delayed).is_silent = true;
+    let links = Vec::from_iter(CREWS.map(|crew| fleet.connect(crew, NORTH)));
+    for _ in 0..100 {
+        fleet.settle();
+        fleet.pass(Duration::from_secs(1));
+        fleet.links[&delayed].ends[1]
+            .session
+            .note_own_delay(fleet.now);
+    }
+    assert!(links.iter().all(|it| fleet.status(*it, 0).rows_sent == 0));
+
+    // That is no excuse for a stall which follows.
+    fleet.pass(Duration::from_secs(4));
+    fleet.settle();
+    assert_eq!(fleet.rows(NORTH), ALL_ROWS);
+}
+
 /// South's batch counts on the tablet's, and the other crews' on south's.
 #[test]
 fn a_tablet_that_falls_silent_holds_up_neither_a_depot_nor_those_who_count_on_that() {
