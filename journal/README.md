@@ -53,6 +53,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Work that passes a held batch, and what a transaction comes with](overtaking.md)
 - [Work that passes a half between depots](lane-ties.md)
 - [Urgent transactions](urgent.md)
+- [A hotspot that made resync slower](hotspots.md)
 - [The transfer format](transfer-format.md)
 - [A small edit of a large value](edited-large-values.md)
 - [Staging a transfer, and resuming it at the byte](resuming.md)

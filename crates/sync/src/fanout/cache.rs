@@ -1,4 +1,4 @@
-//! Encoded chunks, so that a depot reads and encodes a stretch of rows once for a whole crew.
+//! Encoded chunks, so that a depot, or a tablet among its mates, reads and encodes a stretch of rows once for a whole crew.
 //!
 //! A chunk from an *older* snapshot can stand in for a newer one's: it has every cell that is still
 //! alive there, and the rest have been overwritten by cells that the batch also brings. One from a
@@ -46,15 +46,15 @@ pub(crate) struct ChunkCache {
 
 #[derive(Default)]
 struct Contents {
-    slots: BTreeMap<Span, Slot>,
+    slots: BTreeMap<Arc<[Span]>, Slot>,
     /// The oldest first, with their sizes.
-    order: VecDeque<(Span, usize)>,
+    order: VecDeque<(Arc<[Span]>, usize)>,
     bytes: usize,
     /// Chunks of earlier snapshots, which jobs may still be making, stand in for none.
     oldest_sequence: u64,
 }
 
-/// What a slot costs besides its chunk.
+/// What a slot of one span costs besides its chunk.
 const SLOT_BYTES: usize = 256;
 
 impl ChunkCache {
@@ -65,15 +65,16 @@ impl ChunkCache {
         }
     }
 
-    /// The chunk of `span` for the snapshot numbered `sequence`. If that is a cut, it is read from the later snapshot `read_at`.
+    /// The chunk of `spans` for the snapshot numbered `sequence`. If that is a cut, it is read from the later snapshot `read_at`.
     pub(crate) fn get(
         &self,
-        span: Span,
+        spans: &[Span],
         (sequence, read_at): (u64, u64),
         encode: impl FnOnce() -> Result<Encoded>,
     ) -> Result<Encoded> {
+        let spans = Arc::<[Span]>::from(spans);
         let mut contents = self.contents.lock();
-        let slot = contents.slots.entry(span).or_default().clone();
+        let slot = contents.slots.entry(spans.clone()).or_default().clone();
         let oldest = contents.oldest_sequence;
         drop(contents);
         let mut slot = slot.lock();
@@ -89,10 +90,9 @@ impl ChunkCache {
             .ok()
             .filter(Encoded::may_stand_in)
             .map(|encoded| (sequence, read_at, encoded));
-        self.account(
-            span,
-            SLOT_BYTES + slot.as_ref().map_or(0, |(.., encoded)| encoded.chunk.len()),
-        );
+        let chunk_bytes = slot.as_ref().map_or(0, |(.., encoded)| encoded.chunk.len());
+        let bytes = SLOT_BYTES + size_of_val(&spans[1..]) + chunk_bytes;
+        self.account(spans, bytes);
         encoded
     }
 
@@ -111,14 +111,14 @@ impl ChunkCache {
         *oldest = sequence.max(*oldest);
     }
 
-    fn account(&self, span: Span, bytes: usize) {
+    fn account(&self, spans: Arc<[Span]>, bytes: usize) {
         let mut contents = self.contents.lock();
-        contents.order.push_back((span, bytes));
+        contents.order.push_back((spans, bytes));
         contents.bytes += bytes;
         while contents.bytes > self.capacity
-            && let Some((span, bytes)) = contents.order.pop_front()
+            && let Some((spans, bytes)) = contents.order.pop_front()
         {
-            contents.slots.remove(&span);
+            contents.slots.remove(&spans);
             contents.bytes -= bytes;
         }
     }
@@ -140,7 +140,7 @@ mod tests {
                 to: from + 1,
             };
             cache
-                .get(span, (sequence, sequence), || {
+                .get(&[span], (sequence, sequence), || {
                     Ok(Encoded {
                         items: sequence as usize,
                         ..Encoded::default()

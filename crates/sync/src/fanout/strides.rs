@@ -1,4 +1,4 @@
-//! Has mates that pool their links take the same steps, so that they are sent the same chunks.
+//! Has mates take the same steps, so that each chunk is encoded once, and crosses their pooled links once.
 //!
 //! Each session sizes its steps by its own measurements, which never quite agree. So the first to take a step from some place sets its
 //! size for the others.

@@ -7,6 +7,7 @@ use siding_sync::pool::{Condition, Relation};
 use crate::fleet::{Fleet, Tuning};
 use crate::link::Step;
 use crate::pooled_end::PooledEnd;
+use crate::steps::{QUICK, after_work, carry_one_frame};
 
 const CREW: [usize; 4] = [1, 2, 3, 4];
 const ROWS: u64 = 20_000;
@@ -239,4 +240,46 @@ fn a_depot_takes_over_from_a_mate_that_pauses_after_forty_seconds_and_from_a_sil
             fleet.pass(Duration::from_secs(2));
         }
     }
+}
+
+/// The second tablet has met the first, and so has its rows too.
+#[test]
+fn a_depot_waits_forty_seconds_for_a_pooled_tablet_that_pauses_but_not_for_another() {
+    for (is_pooled, falls_silent_at, taken_over_at) in
+        [(true, 60, 40), (true, 6, 6), (false, 60, 4)]
+    {
+        let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "a"]);
+        fleet.insert(1, "a", 8000);
+        fleet.sync(2, 1);
+        let pausing = fleet.connect(1, 0);
+        fleet.flights_until(|fleet| fleet.status(pausing, 1).rows_received > 0);
+        fleet.link(pausing).is_silent = true;
+        (fleet.link(pausing).ends[1].session).set_rate(0, is_pooled);
+        fleet.connect(2, 0);
+        for second in (0..50).step_by(2) {
+            let now = fleet.now;
+            (fleet.link(pausing).ends[1].session).set_silent(second >= falls_silent_at, now);
+            fleet.settle();
+            let has_all = fleet.rows(0) == 8000;
+            assert_eq!(has_all, second >= taken_over_at, "after {second} s");
+            fleet.pass(Duration::from_secs(2));
+        }
+    }
+}
+
+#[test]
+fn a_tablet_encodes_its_week_once_for_mates_that_take_it_at_different_speeds() {
+    let (mut fleet, _) = after_work(&["all", "a", "a", "a", "a"], 1, 300);
+    let before = fleet.nodes[&1].replica.rows_encoded();
+    let links = [2, 3, 4].map(|mate| fleet.connect(mate, 1));
+    while carry_one_frame(&mut fleet, QUICK) || fleet.rows(4) < fleet.rows(1) {
+        for (link, rate) in links.into_iter().zip([1600, 2400, 4000]) {
+            let session = &fleet.link(link).ends[1].session;
+            session.set_round_trip(Duration::from_millis(100));
+            session.set_rate(rate, false);
+        }
+    }
+    assert!((2..5).all(|mate| fleet.agree(1, mate, "a")));
+    let encoded = fleet.nodes[&1].replica.rows_encoded() - before;
+    assert_eq!(encoded, fleet.status(links[0], 1).rows_sent);
 }
