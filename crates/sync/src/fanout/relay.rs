@@ -1,6 +1,6 @@
 //! Passing a tablet's batches on just as they came, so that a depot reads and encodes nothing for its mates.
 //!
-//! Each large batch of a tablet's own rows becomes a *relay* once it is whole and could be applied. Its file is kept, also
+//! Each large batch of a tablet's becomes a *relay* once it is whole and could be applied. Its file is kept, also
 //! after the merge. So the depot's work follows the rows that come in, however many peers fetch them, and however late.
 //!
 //! A batch leaves out what the depot had, which is its [`Footing`]. A peer that has been sent the footing gets from the relay what it
@@ -50,6 +50,8 @@ pub(crate) struct Relay {
     pub number: u64,
     transfer: TransferHandle,
     author: NodeId,
+    /// The nodes that wrote its rows. A tablet has its mates' too, if they have met.
+    writers: BTreeSet<NodeId>,
     pub scopes: ScopeSet,
     /// A peer must first be sent this node's snapshot of this sequence or a later one, and these heads. Both are besides what the
     /// spans say.
@@ -68,12 +70,17 @@ pub(crate) struct Relay {
 }
 
 impl Relay {
-    /// The node whose work it is.
+    /// The node that made the batch.
     pub(crate) fn author(&self) -> NodeId {
         self.author
     }
 
-    /// Whether it came from that node, and not through another depot.
+    /// Such a node has no need of it, unless it has been restored, and must then be told that its own writes are coming back.
+    pub(crate) fn has_rows_of(&self, node: NodeId) -> bool {
+        self.author == node || self.writers.contains(&node)
+    }
+
+    /// Whether it came from its author, and not through another depot.
     pub(crate) fn is_first_hand(&self) -> bool {
         self.author == self.transfer.peer
     }
@@ -222,11 +229,12 @@ impl Relays {
             number: self.made,
             transfer: transfer.handle(),
             author: transfer.first_sender(),
+            writers: requirements.writers.iter().map(|(node, _)| *node).collect(),
             scopes: ScopeSet::only(spans.iter().map(|span| span.lane.0)),
             sequence: footing.sequence,
             conditions,
             blobs: requirements.blobs.iter().flat_map(|it| it.ids()).collect(),
-            has_moves: !requirements.signers.is_empty() || !requirements.late_edits.is_empty(),
+            has_moves: has_moves(transfer),
             items: transfer.items,
             path,
             bytes: transfer.file_length,
@@ -278,26 +286,33 @@ impl Relays {
     }
 }
 
-/// Whether `transfer` has only ordinary rows, which are its sender's own, are all news, and will not be refused.
+/// Whether `transfer` has only ordinary rows, and will not be refused. If it moves any, all must be its sender's own.
 fn may_be_relayed(
     transfer: &Transfer,
     view: &InboxView,
     authority: &dyn Authority,
 ) -> Result<bool> {
     let (manifest, mut writers) = (&transfer.manifest, transfer.requirements.writers.iter());
-    let is_senders_own = writers.all(|(node, _)| *node == transfer.first_sender());
+    // Its receiver checks moves without what this node knows of other scopes.
+    let is_checkable =
+        !has_moves(transfer) || writers.all(|(node, _)| *node == transfer.first_sender());
     let is_first_hand = manifest.is_numbered() && !manifest.is_relayed;
     let is_as_made = is_first_hand || transfer.is_passed_on_by_depot();
-    if !is_senders_own || !is_as_made || !transfer.is_plain() || transfer.positions == 0 {
+    if !is_checkable || !is_as_made || !transfer.is_plain() || transfer.positions == 0 {
         return Ok(false);
     }
     // The large values of rows that had come from elsewhere were not fetched.
+    let has_blobs = !transfer.requirements.blobs.is_empty();
     for span in manifest.spans.iter().filter(|span| span.len() > 0) {
-        if view.applied(span.lane)? > span.from {
+        if has_blobs && view.applied(span.lane)? > span.from {
             return Ok(false);
         }
     }
     let (snapshot, membership) = (&view.snapshot, authority.review(&[]));
     Ok(authority.rights(&transfer.peer).is_some()
         && check_rights(snapshot, authority, &*membership, transfer, &[transfer]).is_ok())
+}
+
+fn has_moves(transfer: &Transfer) -> bool {
+    !transfer.requirements.signers.is_empty() || !transfer.requirements.late_edits.is_empty()
 }

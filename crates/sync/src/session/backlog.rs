@@ -36,7 +36,6 @@ use crate::staging::files::OpenFile;
 /// Planning reads each lane. With more lanes than this, that pays only if they have this many positions each.
 const FEW_LANES: u64 = 64;
 const POSITIONS_FOR_EACH_LANE: u64 = 16;
-const ROWS_FOR_EACH_SENT_AGAIN: u64 = 16;
 
 /// All that one snapshot has and the peer lacks, less the steps that have been taken.
 pub(crate) struct Backlog {
@@ -238,17 +237,20 @@ impl Backlog {
         Ok(())
     }
 
-    /// Whether the peer lacks all of `relay` but a few rows, which cost less to send again than the rest would to encode.
-    fn is_wanted(&self, relay: &Relay) -> bool {
-        let (mut lacking, mut had) = (0u64, 0u64);
-        for span in relay.spans() {
+    /// The spans of `relay`, less what the peer has or is getting from elsewhere.
+    fn lacking_of(&self, relay: &Relay) -> impl Iterator<Item = Span> {
+        relay.spans().iter().map(|span| {
             let own = self.manifest.find(span.lane);
             let from = own.map_or(span.to, |index| self.manifest.spans[index].from);
-            let from = from.clamp(span.from, span.to);
-            lacking = lacking.saturating_add(span.to - from);
-            had = had.saturating_add(from - span.from);
-        }
-        had < lacking / ROWS_FOR_EACH_SENT_AGAIN + u64::from(lacking > 0) && !relay.is_withdrawn()
+            Span {
+                from: from.clamp(span.from, span.to),
+                ..*span
+            }
+        })
+    }
+
+    fn is_wanted(&self, relay: &Relay) -> bool {
+        self.lacking_of(relay).any(|span| span.len() > 0) && !relay.is_withdrawn()
     }
 
     /// Whether all that `relay` rests on has gone, if that includes the `cut`.
@@ -279,6 +281,7 @@ impl Backlog {
         let next = relays.position(|(relay, cut)| self.is_next(relay, *cut))?;
         let (relay, _) = self.relays.remove(next);
         let file = relay.open()?;
+        let spans = Vec::from_iter(self.lacking_of(&relay));
         let mut starts = Vec::new();
         for span in relay.spans() {
             if let Some(index) = self.manifest.find(span.lane)
@@ -293,7 +296,8 @@ impl Backlog {
         let manifest = Manifest {
             part: Part::Step,
             snapshot_id: self.manifest.snapshot_id,
-            ..relay.manifest()
+            spans,
+            ..Manifest::default()
         };
         let step = Step {
             cut: None,

@@ -55,7 +55,8 @@ impl Job {
     /// Whether it takes about as long as a commit, rather than tens of milliseconds.
     pub fn is_small(&self) -> bool {
         match &self.work {
-            Work::Heading(..) | Work::Made(..) | Work::Replay(_) => true,
+            Work::Heading(..) | Work::Made(..) => true,
+            Work::Replay(replay) => replay.is_as_it_came(),
             Work::Pass(passing) => !passing.is_narrowed(),
             Work::Rows(plan) => plan.is_small(),
             Work::Early(..) => false,

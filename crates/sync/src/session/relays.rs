@@ -11,10 +11,14 @@ use siding_store::{Error as StoreError, NodeId, ScopeSet, Seq, Snapshot};
 use crate::error::Result;
 use crate::fanout::relay::{Relay, Relays};
 use crate::proto::frame::Frame;
-use crate::proto::manifest::{Cursor, Lane, Manifest};
+use crate::proto::manifest::{Lane, Manifest, Span};
 use crate::reconcile::sets::{is_within, position};
+use crate::session::shortening::Shortening;
 use crate::staging::files::OpenFile;
 use crate::staging::retained::{Retained, Serial};
+
+/// A relay with its frames, and the spans of it that the peer has yet to be sent.
+pub(crate) type EarlyRelay = ((Arc<Relay>, OpenFile), Vec<Span>);
 
 /// The relays that are for one peer, and are in no snapshot that it has been sent.
 #[derive(Default)]
@@ -35,7 +39,7 @@ impl RelayQueue {
         self.waiting.retain(|relay| !relay.is_withdrawn());
         for relay in relays.after(self.seen) {
             self.seen = relay.number;
-            if relay.author() != peer && is_within(&relay.scopes, scopes) {
+            if !relay.has_rows_of(peer) && is_within(&relay.scopes, scopes) {
                 let place = self.waiting.partition_point(|it| it.items >= relay.items);
                 self.waiting.insert(place, relay.clone());
             }
@@ -71,22 +75,22 @@ impl RelayQueue {
         &mut self,
         sent: (&Snapshot, &ScopeSet),
         beyond: &mut BTreeMap<Lane, Seq>,
-    ) -> Result<Option<(Arc<Relay>, OpenFile)>> {
+    ) -> Result<Option<EarlyRelay>> {
         let next = find_early(&self.waiting, |_| self.is_in_crowd, sent, beyond)?;
-        Ok(next.map(|(index, file)| (self.waiting.remove(index), file)))
+        Ok(next.map(|(index, file, spans)| ((self.waiting.remove(index), file), spans)))
     }
 
     /// The same for one that is to be passed on to a depot. Later batches do not leave it out, since the peer need not keep it.
     pub(crate) fn next_to_pass_on(
         &mut self,
         sent: (&Snapshot, &ScopeSet),
-    ) -> Result<Option<(Arc<Relay>, OpenFile)>> {
+    ) -> Result<Option<EarlyRelay>> {
         if self.waiting.is_empty() {
             self.passed_on.clear();
         }
         let is_due = |relay: &Relay| relay.is_first_hand() && !relay.is_applied();
         let next = find_early(&self.waiting, is_due, sent, &mut self.passed_on)?;
-        Ok(next.map(|(index, file)| (self.waiting[index].clone(), file)))
+        Ok(next.map(|(index, file, spans)| ((self.waiting[index].clone(), file), spans)))
     }
 }
 
@@ -96,7 +100,7 @@ fn find_early(
     wanted: impl Fn(&Relay) -> bool,
     (basis, scopes): (&Snapshot, &ScopeSet),
     beyond: &mut BTreeMap<Lane, Seq>,
-) -> Result<Option<(usize, OpenFile)>> {
+) -> Result<Option<(usize, OpenFile, Vec<Span>)>> {
     let mut positions = Positions::of(basis);
     'relays: for (index, relay) in relays.iter().enumerate() {
         if !wanted(relay) || relay.sequence > basis.sequence() || !relay.blobs.is_empty() {
@@ -106,12 +110,17 @@ fn find_early(
             let position = positions.get(lane)?;
             Result::<Seq>::Ok(position.max(beyond.get(&lane).copied().unwrap_or(0)))
         };
-        // The peer must have none of it, and all that comes before it.
-        for span in relay.spans() {
+        // The peer must lack some of it, and have all that comes before it.
+        let mut spans = relay.spans().to_vec();
+        for span in &mut spans {
             let sent = sent(span.lane)?;
-            if sent < span.from || (sent > span.from && span.len() > 0) {
+            if sent < span.from {
                 continue 'relays;
             }
+            span.from = sent.min(span.to);
+        }
+        if spans.iter().all(|span| span.len() == 0) {
+            continue;
         }
         for head in &relay.conditions {
             if scopes.contains(head.scope) && sent(head.lane())? < head.position {
@@ -119,9 +128,9 @@ fn find_early(
             }
         }
         if let Some(file) = relay.open() {
-            let brought = relay.spans().iter().filter(|span| span.len() > 0);
+            let brought = spans.iter().filter(|span| span.len() > 0);
             beyond.extend(brought.map(|span| (span.lane, span.to)));
-            return Ok(Some((index, file)));
+            return Ok(Some((index, file, spans)));
         }
     }
     Ok(None)
@@ -157,20 +166,30 @@ pub(crate) struct Replay {
     pub retained: Option<(Arc<Retained>, Serial, Manifest)>,
     relay: Arc<Relay>,
     file: OpenFile,
-    cursor: Cursor,
+    shortening: Shortening,
     rows_sent: Arc<AtomicU64>,
 }
 
 impl Replay {
-    pub(crate) fn new(relay: Arc<Relay>, file: OpenFile, rows_sent: Arc<AtomicU64>) -> Box<Self> {
+    /// Of `relay`, only the `spans` are sent.
+    pub(crate) fn new(
+        (relay, file): (Arc<Relay>, OpenFile),
+        spans: &[Span],
+        rows_sent: Arc<AtomicU64>,
+    ) -> Box<Self> {
         Box::new(Self {
             heading: None,
             retained: None,
+            shortening: Shortening::new(relay.manifest(), spans),
             relay,
             file,
-            cursor: Cursor::default(),
             rows_sent,
         })
+    }
+
+    /// Whether its frames only have to be read.
+    pub(crate) fn is_as_it_came(&self) -> bool {
+        !self.shortening.leaves_anything_out()
     }
 
     /// The next frame, and the rest if there are more.
@@ -178,29 +197,29 @@ impl Replay {
         if let Some(heading) = self.heading.take() {
             return Ok((heading, Some(self)));
         }
+        let start = self.shortening.written;
         // The next round then reads those rows from the store.
-        let (bytes, reach) = self.read().inspect_err(|_| self.relay.withdraw())?;
+        let (bytes, is_last) = self.read().inspect_err(|_| self.relay.withdraw())?;
         if let Some((retained, serial, manifest)) = &self.retained {
-            retained.keep(*serial, manifest, self.cursor, bytes.clone());
+            retained.keep(*serial, manifest, start, bytes.clone());
         }
-        let Some(reach) = reach else {
-            self.rows_sent
-                .fetch_add(self.relay.items, Ordering::Relaxed);
-            return Ok((bytes, None));
-        };
-        self.cursor = reach;
-        Ok((bytes, Some(self)))
+        if is_last {
+            let items = self.shortening.share_of(self.relay.items);
+            self.rows_sent.fetch_add(items, Ordering::Relaxed);
+        }
+        Ok((bytes, (!is_last).then_some(self)))
     }
 
-    /// The next frame without its author's manifest, and how far it takes the batch.
-    fn read(&mut self) -> Result<(Bytes, Option<Cursor>)> {
-        let bytes = Bytes::from(self.file.read_frame()?);
-        let damaged = |_| StoreError::Damaged("a staging file has changed".into());
-        let frame = Frame::decode(&bytes).map_err(damaged)?;
-        let stripped = match frame.beginning {
-            Some(_) => frame.without_beginning(),
-            None => bytes.clone(),
-        };
-        Ok((stripped, frame.reach))
+    /// The next frame that is to be sent, and whether it is the last.
+    fn read(&mut self) -> Result<(Bytes, bool)> {
+        loop {
+            let bytes = self.file.read_frame()?;
+            let damaged = |_| StoreError::Damaged("a staging file has changed".into());
+            let frame = Frame::decode(&bytes).map_err(damaged)?;
+            let is_last = frame.reach.is_none();
+            if let Some(bytes) = self.shortening.next(frame)? {
+                return Ok((bytes, is_last));
+            }
+        }
     }
 }

@@ -181,6 +181,7 @@ pub(crate) struct RoundSetting {
     pub retained: Arc<Retained>,
     /// Whether the connection has had no round yet, so that an earlier one may not have timed out.
     pub is_first: bool,
+    pub is_silent: bool,
 }
 
 pub(crate) struct Round {
@@ -246,9 +247,16 @@ impl Round {
         let will_trim = !is_alone
             && permissions.peer_reads == ScopeSet::Everything
             && setbacks.doubted.is_empty();
-        let mut receiver = Receiver::new(replica.clone(), *peer, reads.clone(), inbox_view.epoch);
+        let mut receiver = Receiver::new(
+            replica.clone(),
+            (*peer, setting.level),
+            reads.clone(),
+            inbox_view.epoch,
+        );
         let mut resumed = None;
+        // No other peer could go on from a transfer that a silent one had claimed.
         if setting.has_room
+            && !setting.is_silent
             && let Some(transfer) = resume::choose(&inbox_view, *peer, &reads, setting.is_first)?
         {
             resumed = resume::claim(&replica.inbox, transfer, now);

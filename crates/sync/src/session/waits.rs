@@ -44,7 +44,7 @@ pub enum Wait {
 }
 
 /// What the peer's batches wait for, or else what ours do.
-pub(crate) fn of_round(round: &Round, now: Instant) -> Option<Wait> {
+pub(crate) fn of_round(round: &Round, round_trip: Duration, now: Instant) -> Option<Wait> {
     let has_lasted = |since: Instant| now >= since + NOTABLE;
     if let Some(oldest) = round.receiver.oldest_unapplied()
         && let Some(transfer) = round.setting.replica.inbox.lock().transfers.get(oldest.id)
@@ -54,6 +54,9 @@ pub(crate) fn of_round(round: &Round, now: Instant) -> Option<Wait> {
     }
     if !has_lasted(round.began) {
         return None;
+    }
+    if let Some((_, other)) = round.receiver.answer_due(round_trip) {
+        return Some(Wait::Source(other));
     }
     let Some(sender) = &round.sender else {
         return Some(Wait::Comparison);

@@ -4,6 +4,7 @@ mod blobs;
 mod collection;
 mod costs;
 mod custody;
+mod failover;
 mod fleet;
 mod forwarding;
 mod hold_back;

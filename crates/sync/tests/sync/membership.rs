@@ -123,7 +123,11 @@ impl Authority for Membership {
     }
 
     fn level(&self, node: &NodeId) -> Level {
-        self.levels.lock().get(node).copied().unwrap_or_default()
+        self.levels
+            .lock()
+            .get(node)
+            .copied()
+            .unwrap_or(Level::SECOND)
     }
 
     fn review(&self, arriving: &[&Item]) -> Arc<dyn Review> {

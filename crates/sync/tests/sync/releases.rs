@@ -17,6 +17,12 @@ impl Fleet {
         self.nodes[&node].membership.level(&self.id(node))
     }
 
+    /// Has every node speak the first level, until it is upgraded. No link may have been made yet.
+    pub fn run_first_level(&self) {
+        let ids = self.nodes.keys().map(|node| self.id(*node));
+        self.levels.lock().extend(ids.map(|id| (id, Level::FIRST)));
+    }
+
     pub fn upgrade(&mut self, node: usize) {
         self.levels.lock().insert(self.id(node), Level::TEST);
         self.restart(node);
@@ -59,6 +65,7 @@ fn is_of_test_level(frame: &Bytes) -> bool {
 /// A depot and two tablets, of which these are upgraded.
 fn crew(upgraded: &[usize]) -> Fleet {
     let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "a"]);
+    fleet.run_first_level();
     upgraded.iter().for_each(|node| fleet.upgrade(*node));
     fleet
 }
@@ -133,7 +140,7 @@ fn a_batch_with_an_unknown_feature_is_refused_and_the_node_still_delivers() {
     fleet.insert(0, "a", 1000);
     let link = fleet.connect(2, 0);
     // The depot takes it for a later release than it is.
-    fleet.levels.lock().remove(&fleet.id(2));
+    fleet.levels.lock().insert(fleet.id(2), Level::FIRST);
     fleet.insert(2, "a", 3);
     fleet.settle();
     assert!(!fleet.has_feature(2));

@@ -21,6 +21,7 @@ const UPGRADED: [usize; 3] = [READER, GAINER, SECOND_DEPOT];
 /// The depot, which is of the earlier release, has all of a first transaction, and has released half of a second.
 fn fleet_after_a_release() -> (Fleet, Vec<RowKey>, Vec<Dependency>) {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "a", "ab", "a", "all"]);
+    fleet.run_first_level();
     UPGRADED.iter().for_each(|node| fleet.upgrade(*node));
     let whole = fleet.insert(WRITER, "ab", 1);
     fleet.sync(WRITER, DEPOT);

@@ -55,6 +55,7 @@ fn take_samples() -> Samples {
     let (mut nodes, mut samples, mut seen) = (Vec::new(), Vec::new(), BTreeSet::new());
     for (seed, kind) in (1..).zip(kinds) {
         let mut simulation = kind(seed, false);
+        simulation.fleet.run_first_level();
         nodes.extend(simulation.fleet.roll.keys());
         TAP.set(Some(Vec::new()));
         simulation.run();

@@ -24,6 +24,7 @@ impl Simulation {
             _ => Self::mixed(seed, is_traced),
         };
         simulation.troubles.releases = true;
+        simulation.fleet.run_first_level();
         for node in 0..NODES.len() {
             if simulation.random.random_bool(0.5) {
                 simulation.fleet.upgrade(node);
