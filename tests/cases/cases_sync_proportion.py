@@ -45,10 +45,9 @@ def reassign(f, change, seconds=20):
     f.expect(sent < 200_000, f"in-proportion: a tablet that wrote nothing uploaded {sent} bytes")
 
 
-@expected_failure
 @case("promise", "STRESS-9")
 def reassigned_tablet_uploads_its_whole_old_scope(f):
-    reassign(f, "UPDATE t SET note = 'seen' WHERE id % 200 = 0", seconds=120)
+    reassign(f, "UPDATE t SET note = 'seen' WHERE id % 200 = 0")
 
 
 @case("held")

@@ -39,7 +39,7 @@ use crate::fanout::strides::Strides;
 use crate::gc::collector::{Collection, Collector};
 use crate::proto::chunk::MAX_ITEMS;
 use crate::quota::Quotas;
-use crate::reconcile::hand_over::Bookmark;
+use crate::reconcile::bookmark::KeptBookmark;
 use crate::reconcile::sets::position;
 use crate::reconcile::takeovers::{PendingDrop, ScopeDrop, Takeovers};
 use crate::replica::packer::Packer;
@@ -77,6 +77,7 @@ pub struct Replica {
     pub(crate) wants: Wants,
     pub(crate) receipts: Receipts,
     pub(crate) reassignment: Reassignment,
+    pub(crate) bookmark: KeptBookmark,
     pub(crate) reissuers: Arc<Reissuers>,
     pub(crate) packer: Packer,
     pub(crate) shelf: Shelf,
@@ -104,8 +105,6 @@ pub(crate) struct Schedule {
     pub to_hide: BTreeSet<ScopeId>,
     /// When that may next be done. It fails on a full disk, and must not be tried without a pause.
     pub hide_after: Option<Instant>,
-    /// How far the latest hand-over has come.
-    pub bookmark: Option<Bookmark>,
     /// The sequence of the last snapshot that the transfers were judged by.
     judged_sequence: u64,
     has_judged: bool,
@@ -164,6 +163,7 @@ impl Replica {
             wants: Wants::default(),
             receipts: Receipts::default(),
             reassignment: Reassignment::new(&store),
+            bookmark: KeptBookmark::open(&config.staging_directory),
             reissuers: Arc::default(),
             collector: Collector::open(store.clone(), authority.clone(), wake.clone())?,
             repairs: AtomicU64::new(0),

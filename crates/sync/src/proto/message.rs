@@ -105,6 +105,25 @@ pub(crate) enum Body {
     Piece {
         earlier: Vec<Token>,
     },
+    /// A closer look at what differed of an inventory. The answer is `Differing` again, and counts the quarters.
+    Quarters(Quarters),
+}
+
+/// Stretches of one width, each of which starts at a multiple of that, with a fingerprint for each of their quarters.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Quarters {
+    pub width: u16,
+    pub salt: u64,
+    pub lanes: Vec<QuarteredLane>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct QuarteredLane {
+    pub lane: Lane,
+    /// No later position counts.
+    pub last: Seq,
+    /// Each with how many widths it is beyond the one before, or beyond 0.
+    pub stretches: Vec<(u64, [[u8; 5]; 4])>,
 }
 
 /// How a node stands with the heads that a peer holds back. One that is on its way is in neither list.
@@ -273,6 +292,7 @@ impl Body {
             | Self::Holds { .. }
             | Self::Keeps { .. }
             | Self::Piece { .. } => Level::FIRST,
+            Self::Quarters { .. } => Level::SECOND,
         }
     }
 

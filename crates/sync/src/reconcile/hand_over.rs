@@ -5,12 +5,14 @@
 //! copy is gone. Nor can repair's reconciliation be used here. It needs equal heads, and this node
 //! may no longer fetch the scope or see the peer's fingerprints of it.
 //!
-//! So the comparison goes one way. This node lists its blocks of positions, the peer names those
-//! where its own items are not the same, and this node sends them whole as a repair. An item that
-//! the peer has overwritten merges to nothing.
+//! So the comparison goes one way. This node lists its blocks of positions, and the peer names those
+//! where its own items are not the same. The two [narrow that down](super::quarters), and this node
+//! sends what is left as a repair. An item that the peer has overwritten merges to nothing.
 //!
 //! ```text
 //! Inventory  blocks and their fingerprints   ---->
+//!                                            <----   Differing  some of them
+//! Quarters   of those, up to four times      ---->
 //!                                            <----   Differing  some of them
 //! a repair batch, if any differ              ---->
 //!                                            <----   Repaired
@@ -19,53 +21,46 @@
 
 use std::collections::VecDeque;
 
+use siding_crdt::Level;
 use siding_store::{Dot, Fingerprint, NodeId, ScopeId, ScopeSet, Seq, Snapshot, WriterId};
 
 use crate::error::{Error, Result};
 use crate::proto::manifest::Lane;
 use crate::proto::message::{Block, Body};
 use crate::reconcile::audit::Repair;
+use crate::reconcile::bookmark::Bookmark;
+use crate::reconcile::quarters::{BLOCK_POSITIONS, Search, Stretch, unshared_scope};
 use crate::reconcile::reconciler::{Point, shorten};
 use crate::reconcile::sets::{ALL_WRITERS, is_within};
 
-/// Blocks start at multiples of this, where the store keeps fingerprints.
-const BLOCK_POSITIONS: u64 = 256;
-const BLOCKS_IN_AN_INVENTORY: usize = 1024;
+/// A node lists no more, but 0.6.0 lists twice as many.
+const BLOCKS_IN_AN_INVENTORY: usize = 512;
 /// A repair that breaks off is lost, so each is about a chunk.
-const BLOCKS_IN_A_REPAIR: usize = 128;
+const ITEMS_IN_A_REPAIR: usize = 1 << 15;
 
 impl Block {
-    fn dots(&self) -> std::ops::RangeInclusive<Dot> {
-        Dot::new(self.lane.1, self.first)..=Dot::new(self.lane.1, self.last)
+    fn stretch(&self) -> Stretch {
+        let Self {
+            lane, first, last, ..
+        } = *self;
+        Stretch { lane, first, last }
     }
 
     fn fingerprint_in(&self, snapshot: &Snapshot) -> Result<u64> {
-        Ok(shorten(snapshot.summary(self.lane.0, self.dots())?, 0))
+        Ok(shorten(
+            snapshot.summary(self.lane.0, self.stretch().dots())?,
+            0,
+        ))
     }
-
-    fn end(&self) -> Point {
-        Point {
-            scope: self.lane.0,
-            place: Dot::new(self.lane.1, self.last + 1),
-        }
-    }
-}
-
-/// How far a hand-over has come. The node keeps it, so that a link that keeps breaking still gets
-/// to the end.
-#[derive(Clone, Copy)]
-pub(crate) struct Bookmark {
-    pub peer: NodeId,
-    /// Of all that is being handed over. If that changes, the hand-over starts again.
-    items: Fingerprint,
-    /// The peer has every item before this.
-    reached: Point,
 }
 
 enum Step {
     Ready,
     /// These blocks are listed, and reach to this point.
     Listed(Vec<Block>, Point),
+    /// The same once some of them are known to differ, before and after the next question about those.
+    ToSearch(Search, Point),
+    Searching(Search, Point),
     /// The peer will have everything before this point once it has applied the repair.
     Repairing(Point),
 }
@@ -75,6 +70,8 @@ pub(crate) struct HandOver {
     pub keep: ScopeSet,
     pub delivered: Snapshot,
     pub bookmark: Bookmark,
+    /// That of the connection.
+    level: Level,
     /// The lanes that are not done, with their heads' positions.
     lanes: VecDeque<(Lane, Seq)>,
     step: Step,
@@ -87,7 +84,7 @@ impl HandOver {
         snapshot: &Snapshot,
         sent: &ScopeSet,
         reads: &ScopeSet,
-        peer: NodeId,
+        (peer, level): (NodeId, Level),
         earlier: Option<Bookmark>,
     ) -> Result<Option<Self>> {
         if is_within(snapshot.holdings(), reads) {
@@ -116,16 +113,17 @@ impl HandOver {
         let bookmark = earlier.unwrap_or(Bookmark {
             peer,
             items,
-            reached: Point::ALL.start,
+            reached: (Point::ALL.start.scope, Point::ALL.start.place),
         });
         let mut hand_over = Self {
             keep,
             delivered: snapshot.clone(),
             bookmark,
+            level,
             lanes,
             step: Step::Ready,
         };
-        hand_over.reach(bookmark.reached);
+        hand_over.reach(hand_over.reached());
         Ok(Some(hand_over))
     }
 
@@ -133,14 +131,26 @@ impl HandOver {
         self.lanes.is_empty()
     }
 
-    /// The next blocks, unless an answer is awaited or none is left.
-    pub(crate) fn next_inventory(&mut self) -> Result<Option<Body>> {
-        if self.is_complete() || !matches!(self.step, Step::Ready) {
-            return Ok(None);
+    /// The next blocks or quarters, unless an answer is awaited or none is left. Nobody must be able to foresee the `salt`.
+    pub(crate) fn next_question(&mut self, salt: u64) -> Result<Option<Body>> {
+        match std::mem::replace(&mut self.step, Step::Ready) {
+            Step::Ready if !self.is_complete() => self.next_inventory().map(Some),
+            Step::ToSearch(search, end) => {
+                let question = search.question(&self.delivered, salt)?;
+                self.step = Step::Searching(search, end);
+                Ok(Some(question))
+            }
+            waiting => {
+                self.step = waiting;
+                Ok(None)
+            }
         }
+    }
+
+    fn next_inventory(&mut self) -> Result<Body> {
         let mut blocks = Vec::new();
         for &(lane, head) in &self.lanes {
-            let mut from = self.bookmark.reached.max(point_at(lane, 0)).place.position;
+            let mut from = self.reached().max(point_at(lane, 0)).place.position;
             while blocks.len() < BLOCKS_IN_AN_INVENTORY
                 && let Some(block) = self.next_block(lane, from, head)?
             {
@@ -150,43 +160,52 @@ impl HandOver {
         }
         let end = blocks
             .get(BLOCKS_IN_AN_INVENTORY - 1)
-            .map_or(Point::ALL.end, Block::end);
+            .map_or(Point::ALL.end, |it| point_at(it.lane, it.last + 1));
         self.step = Step::Listed(blocks.clone(), end);
-        Ok(Some(Body::Inventory { blocks }))
+        Ok(Body::Inventory { blocks })
     }
 
-    /// The repair for the first of the blocks that the peer names, if it names any. The others are
-    /// listed again afterwards.
+    /// The repair, once it is known what differs, if anything does.
     pub(crate) fn receive_differing(&mut self, indices: &[u16]) -> Result<Option<Repair>> {
-        let Step::Listed(blocks, end) = std::mem::replace(&mut self.step, Step::Ready) else {
-            return Err(UNASKED);
+        let (mut search, end) = match std::mem::replace(&mut self.step, Step::Ready) {
+            Step::Listed(blocks, end) => {
+                let is_named = |(index, _): &(u16, Block)| indices.binary_search(index).is_ok();
+                let differing = (0..).zip(blocks).filter(is_named);
+                let differing = Vec::from_iter(differing.map(|(_, block)| block.stretch()));
+                (Search::new(differing, self.level >= Level::SECOND), end)
+            }
+            Step::Searching(mut search, end) => {
+                search.hear(indices);
+                (search, end)
+            }
+            _ => return Err(UNASKED),
         };
-        let is_named = |(index, _): &(u16, Block)| indices.binary_search(index).is_ok();
-        let differing = Vec::from_iter((0..).zip(blocks).filter(is_named).take(BLOCKS_IN_A_REPAIR));
-        let Some((_, last)) = differing.last() else {
-            self.reach(end);
-            return Ok(None);
-        };
-        self.step = Step::Repairing(if differing.len() < BLOCKS_IN_A_REPAIR {
-            end
-        } else {
-            last.end()
-        });
-        let mut points = Vec::new();
-        for (
-            _,
-            block @ Block {
-                lane: (scope, _), ..
-            },
-        ) in differing
-        {
-            for item in self.delivered.item_keys(scope, block.dots()) {
-                points.push(Point {
-                    scope,
-                    place: item?.0,
-                });
+        match search.take_outcome() {
+            Some(differing) => self.repair(differing, end),
+            None => {
+                self.step = Step::ToSearch(search, end);
+                Ok(None)
             }
         }
+    }
+
+    /// For the first of the `differing` stretches, which are all that lie before `end`. The others are listed again afterwards.
+    fn repair(&mut self, differing: Vec<Stretch>, mut end: Point) -> Result<Option<Repair>> {
+        let mut points = Vec::new();
+        for stretch in differing {
+            if points.len() >= ITEMS_IN_A_REPAIR {
+                end = point_at(stretch.lane, stretch.first);
+                break;
+            }
+            for item in self.delivered.item_keys(stretch.lane.0, stretch.dots()) {
+                points.push(point_at(stretch.lane, item?.0.position));
+            }
+        }
+        if points.is_empty() {
+            self.reach(end);
+            return Ok(None);
+        }
+        self.step = Step::Repairing(end);
         Ok(Some(Repair {
             snapshot: self.delivered.clone(),
             points,
@@ -201,8 +220,13 @@ impl HandOver {
         Ok(())
     }
 
+    fn reached(&self) -> Point {
+        let (scope, place) = self.bookmark.reached;
+        Point { scope, place }
+    }
+
     fn reach(&mut self, point: Point) {
-        self.bookmark.reached = point;
+        self.bookmark.reached = (point.scope, point.place);
         while self
             .lanes
             .pop_front_if(|(lane, head)| point_at(*lane, *head) < point)
@@ -259,13 +283,11 @@ pub(crate) fn examine(snapshot: &Snapshot, scopes: &ScopeSet, blocks: &[Block]) 
             .checked_sub(block.first)
             .is_some_and(|len| len < BLOCK_POSITIONS)
     };
-    if blocks.len() > BLOCKS_IN_AN_INVENTORY || !blocks.iter().all(is_sound) {
+    if blocks.len() > 2 * BLOCKS_IN_AN_INVENTORY || !blocks.iter().all(is_sound) {
         return Err(Error::Malformed("its inventory is too large"));
     }
     if !blocks.iter().all(|block| scopes.contains(block.lane.0)) {
-        return Err(Error::Forbidden(
-            "it hands over a scope that the two nodes do not share".into(),
-        ));
+        return Err(unshared_scope());
     }
     let mut indices = Vec::new();
     for (index, block) in (0..).zip(blocks) {

@@ -20,6 +20,7 @@ use crate::gc::collector::EpochAnnouncer;
 use crate::proto::message::{Body, Terms};
 use crate::reconcile::audit::Audit;
 use crate::reconcile::hand_over::{self, HandOver};
+use crate::reconcile::quarters;
 use crate::reconcile::reconciler::{Point, Reconciler, Turn};
 use crate::reconcile::sets::{HeadSet, SharedSnapshot, head_point, is_within};
 use crate::reconcile::takeovers::{ScopeDrop, Word};
@@ -402,6 +403,10 @@ impl Round {
                 let scopes = self.scopes.intersection(&self.setting.permissions.reads);
                 return hand_over::examine(&snapshot, &scopes, &blocks).map(Some);
             }
+            (Body::Quarters(quarters), _) => {
+                let scopes = self.scopes.intersection(&self.setting.permissions.reads);
+                return quarters::examine(&snapshot, &scopes, &quarters).map(Some);
+            }
             (Body::Differing { indices }, Some(sender)) => {
                 let hand_over = self.hand_over.as_mut().ok_or(OUT_OF_TURN)?;
                 if let Some(repair) = hand_over.receive_differing(&indices)? {
@@ -524,13 +529,12 @@ impl Round {
                 ..
             } = &self.setting;
             if permissions.may_hand_over && has_room && self.setting.has_room {
-                let bookmark = replica.schedule.lock().bookmark;
                 self.hand_over = HandOver::plan(
                     &opening.compared,
                     &opening.peer_applies,
                     &permissions.keep,
-                    *peer,
-                    bookmark,
+                    (*peer, self.setting.level),
+                    replica.bookmark.get(),
                 )?;
             }
             self.courier.open(replica, *peer, &opening);
@@ -765,9 +769,11 @@ impl Round {
             return Ok(None);
         };
         let (replica, is_complete) = (&self.setting.replica, hand_over.is_complete());
-        replica.schedule.lock().bookmark = (!is_complete).then_some(hand_over.bookmark);
+        replica
+            .bookmark
+            .set((!is_complete).then_some(hand_over.bookmark));
         if !is_complete {
-            return hand_over.next_inventory();
+            return hand_over.next_question((replica.store.options().clock)());
         }
         let mut to_hide = BTreeSet::new();
         if !self.setting.permissions.is_peer_trusted

@@ -235,6 +235,8 @@ fn a_delete_that_a_relay_kept_back_is_handed_over_too() {
 #[test]
 fn a_hand_over_goes_on_from_where_its_link_broke() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab"]);
+    // Blocks then go whole.
+    fleet.run_first_level();
     let keys = fleet.insert(1, "b", 40_000);
     fleet.sync(1, 0);
     // The depot's copy of most blocks then differs for good, so a hand-over that began again would never end.

@@ -7,6 +7,7 @@ mod custody;
 mod failover;
 mod fleet;
 mod forwarding;
+mod handing_over;
 mod hold_back;
 mod hostile;
 mod late_mates;
