@@ -1,5 +1,5 @@
 """What crosses the link is in proportion to the difference."""
-from rig import Profile, case, expected_failure, until
+from rig import Profile, case, until
 
 
 SCOPED = "SELECT siding.set_scope_column('t', 'region')"
@@ -19,7 +19,6 @@ def backlog(f, lag):
     f.expect(sent < 1_000_000, f"in-proportion: {sent} bytes for a difference of 50,000")
 
 
-@expected_failure
 @case("promise", "STRESS-8")
 def steps_send_rows_that_are_long_deleted(f):
     backlog(f, lag=3000)

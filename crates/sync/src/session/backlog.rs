@@ -31,6 +31,7 @@ use crate::blobs::may_read;
 use crate::error::Result;
 use crate::fanout::relay::Relay;
 use crate::proto::manifest::{Lane, Manifest, Part, Span};
+use crate::session::waste::is_mostly_replaced;
 use crate::staging::files::OpenFile;
 
 /// Planning reads each lane. With more lanes than this, that pays only if they have this many positions each.
@@ -338,8 +339,8 @@ impl Backlog {
     }
 
     /// Takes about `size` rows. If that is no step, the backlog is over.
-    pub(crate) fn take(&mut self, size: u64) -> Step {
-        let chosen = self.next_cut(size);
+    pub(crate) fn take(&mut self, size: u64) -> Result<Step> {
+        let chosen = self.next_useful_cut(size)?;
         let rows = chosen.map_or_else(|| self.rows_left(), |(_, rows)| rows);
         self.rows_taken = self.rows_taken.saturating_add(rows);
         let mut ends = Vec::from_iter(self.manifest.spans.iter().map(|span| span.to));
@@ -371,12 +372,44 @@ impl Backlog {
                 rest.from = rest.from.max(to);
             }
         }
-        Step {
+        Ok(Step {
             cut: chosen.map(|(cut, _)| (self.cuts.clone(), cut)),
             manifest,
             starts,
             rows,
+        })
+    }
+
+    /// The [next cut](Self::next_cut), or a later one if most of that has been replaced since.
+    fn next_useful_cut(&self, size: u64) -> Result<Option<(u64, u64)>> {
+        let mut chosen = self.next_cut(size);
+        while let Some((cut, rows)) = chosen
+            && self.relays.is_empty()
+            && is_mostly_replaced(
+                &self.snapshot,
+                (&self.cuts, cut),
+                &self.spans_through(cut),
+                rows,
+            )?
+        {
+            chosen = self.next_cut(rows.max(size).saturating_mul(2));
+            // It is a stop, or the next cut is a long way on.
+            if chosen == Some((cut, rows)) {
+                break;
+            }
         }
+        Ok(chosen)
+    }
+
+    /// What a step to `cut` would bring.
+    fn spans_through(&self, cut: u64) -> Vec<Span> {
+        let marks = self.marks.iter().take_while(|(mark, _)| mark.cut <= cut);
+        let ends = BTreeMap::from_iter(marks.map(|(mark, span)| (*span, mark.to)));
+        let spans = ends.into_iter().map(|(span, to)| Span {
+            to,
+            ..self.manifest.spans[span]
+        });
+        spans.filter(|span| span.from < span.to).collect()
     }
 
     /// The cut that comes nearest to `size` rows, and how many it has. `None` if it is best to send all that is left.

@@ -352,3 +352,17 @@ fn a_new_scope_and_a_node_that_was_away_too_long_get_one_piece() {
         );
     }
 }
+
+#[test]
+fn forms_that_are_edited_all_week_cross_at_most_twice() {
+    let mut fleet = acquainted(STEPS, &["all", "a"]);
+    let forms = fleet.insert(TABLET, "a", 40);
+    for edit in 0..400 {
+        fleet.update(TABLET, &[forms[edit % 40]], &noise(edit as u64, 4000));
+    }
+    let link = fleet.connect(TABLET, DEPOT);
+    while carry_one_frame(&mut fleet, QUICK) {}
+    assert!(fleet.agree(TABLET, DEPOT, "a"));
+    let sent = fleet.link(link).ends[0].bulk_bytes;
+    assert!(sent < 2 * 40 * 4000, "{sent}");
+}
