@@ -4,7 +4,7 @@ import shutil
 import subprocess
 from contextlib import contextmanager
 
-from rig import Skip, answer, by_hand, case, expected_failure, until
+from rig import Skip, answer, case, until
 from steps_visits import VISITS, load
 
 
@@ -44,15 +44,12 @@ def writes_beside_cached_photos(f, left):
         f.expect(is_taken, f"write: 53100 for a minute, beside {answer(tablet, 'SELECT sum(bytes) FROM siding.attachments WHERE is_local')} bytes of copies")
 
 
-@by_hand("it waits for a minute")
-@expected_failure
 @case("stuck", "PEER-1")
 def full_tablet_refuses_work_and_keeps_cached_photos(f):
     """40 MB of its disk are copies of a depot's photographs, which it could fetch again."""
     writes_beside_cached_photos(f, 100_000)
 
 
-@by_hand("it waits for a minute")
 @case("held")
 def tablet_with_room_writes_beside_cached_photos(f):
     writes_beside_cached_photos(f, 20_000_000)

@@ -32,6 +32,8 @@ const LONGEST_REST_REVIEWS: u32 = 128;
 const RELAY_LIFE_REVIEWS: u32 = 12;
 /// How soon it is tried again to evict a blob that was in use.
 const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
+/// A node with copies to give up looks this often whether its disk needs the room. Another program may be filling it.
+const ROOM_INTERVAL: Duration = Duration::from_secs(5);
 /// How often a keeper is asked about the attachments whose rows have left this node's scopes.
 const DEPARTED_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -154,6 +156,7 @@ impl Exchange {
             || may_offer_in_vain
             || state.has_ignored_receipt
             || links.any(|link| !link.offers.is_empty() || !link.relayed.is_empty());
+        let has_copies = !is_keeper && state.custody.has_copies();
         let has_attachments = !is_keeper && state.custody.total_bytes > 0;
         drop(state);
         self.erase_spared(&mut chores)?;
@@ -170,6 +173,8 @@ impl Exchange {
             || chores.first_skipped.is_some()
         {
             chores.reviewed_at.map(|at| at + REVIEW_INTERVAL)
+        } else if has_copies {
+            Some(now + ROOM_INTERVAL)
         } else {
             chores.departed_due.filter(|_| has_attachments)
         })
