@@ -56,7 +56,7 @@ pub(crate) fn of_round(round: &Round, round_trip: Duration, now: Instant) -> Opt
         return None;
     }
     if let Some((_, other)) = round.receiver.answer_due(round_trip) {
-        return Some(Wait::Source(other));
+        return Some(Wait::Source(other.peer));
     }
     let Some(sender) = &round.sender else {
         return Some(Wait::Comparison);

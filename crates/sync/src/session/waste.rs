@@ -9,7 +9,7 @@ use crate::error::Result;
 use crate::proto::manifest::Span;
 
 /// Less than this is not worth a longer wait for the step.
-const NOTABLE_BYTES: u64 = 64 << 10;
+const NOTABLE_BYTES: u64 = 16 << 10;
 /// About what an item takes besides its values.
 const ITEM_BYTES: u64 = 8;
 /// A step of fewer rows has no notable waste.

@@ -45,7 +45,11 @@ impl Site {
         while dying.ends[0].session.status().rows_received < ROWS / 2 {
             let steps =
                 Step::SYNC.map(|step| [0, 1].map(|end| dying.step(end, step, now).unwrap()));
-            assert!(steps.as_flattened().contains(&true));
+            assert!(
+                steps.as_flattened().contains(&true),
+                "{:?}",
+                dying.ends.each_ref().map(|it| it.session.status())
+            );
         }
         dying.is_silent = true;
         fleet.link(links[1]).is_silent = false;

@@ -355,7 +355,7 @@ fn a_new_scope_and_a_node_that_was_away_too_long_get_one_piece() {
 
 #[test]
 fn forms_that_are_edited_all_week_cross_at_most_twice() {
-    let mut fleet = acquainted(STEPS, &["all", "a"]);
+    let mut fleet = acquainted(Tuning::REAL, &["all", "a"]);
     let forms = fleet.insert(TABLET, "a", 40);
     for edit in 0..400 {
         fleet.update(TABLET, &[forms[edit % 40]], &noise(edit as u64, 4000));
