@@ -40,7 +40,7 @@ pub use namespace::{Family, Hop, Host, Hotspot, QueueCounts, RoutedPath, TcpFlow
 pub use node::{Fleet, Node, NodeBuilder, PASSWORD};
 pub use port::Port;
 pub use postgresql::Postgres;
-pub use process::{Usage, WakeUps, wait_until};
+pub use process::{Usage, WakeUps, wait_until, waits_for_disk};
 pub use proxy::Proxy;
 pub use release::previous_binary;
 pub use siding_platform::process::raise_open_file_limit;

@@ -160,6 +160,16 @@ fn context_switches(process: u32) -> Result<BTreeMap<PathBuf, (String, u64)>> {
     Ok(threads)
 }
 
+/// Whether a thread of the process with this id is in an uninterruptible sleep, which is how the kernel waits for a disk.
+pub fn waits_for_disk(process: u32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{process}/task"));
+    threads.into_iter().flatten().flatten().any(|thread| {
+        let stat = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+        stat.rsplit_once(") ")
+            .is_some_and(|(_, fields)| fields.starts_with('D'))
+    })
+}
+
 /// What a process has used.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {

@@ -19,8 +19,8 @@ use crate::harrowgate::{Crew, Dataset, Lane, Logbook, Record, Region};
 use crate::parallel;
 use crate::progress::Progress;
 
-const DEPOT_CORES: usize = 8;
-const TABLET_CORES: usize = 2;
+pub(super) const DEPOT_CORES: usize = 8;
+pub(super) const TABLET_CORES: usize = 2;
 /// The connections over which a node's offline work is applied.
 pub(super) const CREWS: u64 = 8;
 /// A week's transactions change about this many rows each.

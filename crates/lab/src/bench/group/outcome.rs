@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use siding_fleet::{Direction, Link, Node, Usage};
 
 use super::stragglers::Pace;
+use super::timeline::{self, Course, Timeline};
 use crate::bench::Report;
-use crate::bench::site::{Plan, Sharing, Tablet};
+use crate::bench::site::{DEPOT_CORES, Plan, Sharing, TABLET_CORES, Tablet};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Outcome {
@@ -26,6 +27,7 @@ pub(super) struct Outcome {
     links: Vec<[u64; 2]>,
     /// The bytes for which its links had no room.
     overflow: u64,
+    timeline: Timeline,
 }
 
 impl Outcome {
@@ -33,7 +35,7 @@ impl Outcome {
         node: &Node,
         tablet: Option<(&Tablet, Pace)>,
         (before, rows): (Usage, u64),
-        [time_without_stragglers, time]: [Duration; 2],
+        ([time_without_stragglers, time], timeline): ([Duration; 2], Timeline),
     ) -> Result<Self> {
         let both_ways = |link: &Link| [Direction::Up, Direction::Down].map(|way| link.traffic(way));
         let links = tablet.iter().flat_map(|(tablet, _)| tablet.links());
@@ -51,6 +53,7 @@ impl Outcome {
                 .map(|ways| ways.map(|way| way.bytes))
                 .collect(),
             overflow: traffic.iter().flatten().map(|way| way.refused_bytes).sum(),
+            timeline,
         })
     }
 
@@ -133,4 +136,27 @@ pub(super) fn report(outcomes: &[Outcome], plan: Plan, report: &mut Report) {
             .unwrap_or_default(),
     );
     report.seconds("slowest tablet", tablet);
+}
+
+/// Adds where the time went. Tablets have two cores, or are `weak` and have that share of one.
+pub(super) fn report_timelines(
+    outcomes: &[Outcome],
+    plan: Plan,
+    weak: Option<f64>,
+    report: &mut Report,
+) {
+    let courses = |is_depot| {
+        let side = outcomes.iter().filter(move |it| it.is_depot() == is_depot);
+        Vec::from_iter(side.map(|it| Course {
+            timeline: &it.timeline,
+            end: it.time,
+            rows: it.rows,
+        }))
+    };
+    timeline::report(
+        (&courses(true), DEPOT_CORES as f64),
+        (&mut courses(false), weak.unwrap_or(TABLET_CORES as f64)),
+        plan.link,
+        report,
+    );
 }
