@@ -244,3 +244,45 @@ pub(super) fn report(
         report.seconds(format!("{name} tablet, cpu"), course.cpu());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Waits for 2 s, downloads at the link's rate for 4, and then computes on half a core for `merging` seconds.
+    fn tablet(merging: u64) -> Timeline {
+        let sample = |tenths: u64| Sample {
+            at: Duration::from_millis(100 * tenths),
+            cpu: Duration::from_millis(50 * tenths.saturating_sub(60)),
+            bytes: [0, 62_500 * (tenths.clamp(20, 60) - 20)],
+            waits_for_disk: false,
+        };
+        Timeline((0..=60 + 10 * merging).map(sample).collect())
+    }
+
+    #[test]
+    fn the_phases_and_shares_of_known_courses_are_found() {
+        let timelines = [4, 4, 4, 4, 4, 4, 4, 4, 4, 9].map(tablet);
+        let mut courses = Vec::from_iter(timelines.iter().map(|timeline| Course {
+            timeline,
+            end: timeline.0[timeline.0.len() - 1].at,
+            rows: 1,
+        }));
+        let mut figures = Report::new("");
+        report((&[], 8.0), (&mut courses, 0.5), Profile::POOR, &mut figures);
+        for (name, expected) in [
+            ("download began, half", 2.2),
+            ("download ended, last", 5.9),
+            ("shows all, 90%", 10.0),
+            ("shows all, last", 15.0),
+            ("tablets computing", 40.0),
+            ("tablets' links busy", 40.0),
+            ("tablets waiting before the download", 20.0),
+            ("tablets waiting during the download", 0.0),
+            ("last tablet, cpu", 4.5),
+        ] {
+            let found = figures.figure(name).unwrap();
+            assert!((found - expected).abs() < 0.01, "{name} is {found}");
+        }
+    }
+}
