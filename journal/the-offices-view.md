@@ -57,6 +57,10 @@ So they are local records under their hashes, committed with their change, and d
 One place sees every statement (`Runner::define`), one every rule (`changing_schema`), and `recording` wraps the calls that commit by themselves.
 Turning row-level security on changes no definition, and was missed until a case listed it.
 
+At first those calls saved their event in a second commit, and a kill between the two lost it. Now it rides in the membership's own commit (`members/src/riders.rs`).
+Saving it first would have listed changes that were never made. An argument for each of ten calls would have let an eleventh forget it, so the rider belongs to the calling thread.
+`siding.set_depot_retention` had no event at all. `siding.release` gives up attachments after its commit, so a kill can leave its event with that part undone.
+
 ## A depot that is cut off, and a clock that is behind
 
 Both had cases that were expected to fail (PEER-4 and PEER-3).

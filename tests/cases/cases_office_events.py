@@ -1,6 +1,10 @@
 """`siding.events` has each change on every depot, and on no tablet."""
+import itertools
 import random
+import time
+from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 from rig import answer, case, connect, until
 from steps_photos import back_up, restore
 from steps_region import head_office, regional, tablet_of
@@ -33,6 +37,9 @@ STEPS = [
     ("BEGIN; CREATE TABLE never (id int); ROLLBACK", None, None),
     ("BEGIN; SAVEPOINT s; CREATE TABLE never (id int); ROLLBACK TO s; CREATE VIEW v AS SELECT 1; COMMIT", "CREATE VIEW", "view v"),
     ("BEGIN; SELECT siding.create_invites(2, ARRAY['1']); ROLLBACK", "siding.create_invites", "count => 2, scopes => {1}, valid_for => 7 days"),
+    ("SELECT siding.take_schema()", "siding.take_schema", ""),
+    ("SELECT siding.enable_feature('roles')", "siding.enable_feature", "name => roles"),
+    ("SELECT siding.set_depot_retention('70 days')", "siding.set_depot_retention", "longer_by => 70 days"),
 ]
 
 
@@ -49,6 +56,37 @@ def events_name_each_change_that_was_committed(f):
     office.start()
     found, expected = office.rows(CHANGES), [("office", "siding", action, detail) for _, action, detail in STEPS if action]
     f.expect(found == expected, f"events: {[it for it in found if it not in expected]} in place of {[it for it in expected if it not in found]}")
+
+
+@case("loss")
+def kill_parts_no_call_from_its_event(f):
+    office, tablet = f.pair(*VISITS)
+    tablet.stop()
+    rng, numbers = random.Random(f.opts.seed), itertools.count(2)
+
+    def repeat(statement):
+        try:
+            with connect(office.port) as conn:
+                while True:
+                    conn.execute(statement())
+        except psycopg.OperationalError:
+            pass
+
+    calls = [lambda: "SELECT siding.create_invite(ARRAY['1'])", lambda: f"SELECT siding.set_scopes('tablet', ARRAY['{next(numbers)}'])"]
+    for _ in range(8):
+        with ThreadPoolExecutor() as pool:
+            clients = [pool.submit(repeat, it) for it in calls]
+            time.sleep(0.2 + rng.random() / 10)
+            office.kill()
+        for client in clients:
+            client.result()
+        office.start()
+        made, told = (office.one(f"SELECT count(*) FROM siding.{it}") for it in ("invites", "events WHERE action = 'siding.create_invite'"))
+        f.require(made == told, f"events: {told} for {made} invites")
+        held = office.one("SELECT scopes::text FROM siding.nodes WHERE name = 'tablet'")
+        last = office.rows("SELECT detail FROM siding.events WHERE action = 'siding.set_scopes' ORDER BY at DESC LIMIT 1")
+        f.require(last == ([] if held == "{1}" else [(f"node => tablet, scopes => {held}",)]), f"events: {last} is the last, and the tablet has {held}")
+    f.expect(made > 1 and held != "{1}", "set-up: no call was made")
 
 
 @case("held")

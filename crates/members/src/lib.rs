@@ -37,6 +37,7 @@ mod overruled;
 mod placement;
 mod restriction;
 mod review;
+mod riders;
 mod roster;
 mod slot;
 mod slots;
@@ -70,6 +71,7 @@ pub use placement::{
 };
 pub use restriction::{Restriction, Revocation, ScopeLimit};
 pub use review::Review;
+pub use riders::Riders;
 pub use roster::{Member, Release, Roster, lower};
 pub use siding_crdt::{Feature, Level, Levels};
 pub use slot::SLOTS;

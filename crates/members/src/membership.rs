@@ -27,7 +27,7 @@ use crate::slot::Slot;
 use crate::wipe::{Remains, WipeOrder, may_wipe};
 use crate::{
     Admitted, Credential, Error, Expulsion, Invite, Lineage, Member, Refusal, Result, Revocation,
-    Rights, Roster, Scopes, Terms,
+    Riders, Rights, Roster, Scopes, Terms,
 };
 
 /// A file in the node's folder.
@@ -64,6 +64,7 @@ pub struct Membership {
     /// While this folder may lack its original's work: whom it has caught up with, and since when.
     heard: Mutex<Option<(BTreeSet<NodeId>, u64)>>,
     pub(crate) features: KeptFeatures,
+    pub riders: Riders,
 }
 
 impl Membership {
@@ -81,6 +82,7 @@ impl Membership {
                 (store.options().clock)() / 1_000_000,
             ))),
             features: KeptFeatures::default(),
+            riders: Riders::default(),
             store,
         }
     }
@@ -912,6 +914,7 @@ impl Membership {
             self.store.keep_spare(SPARE_ENROLMENT, &enrolment)?;
             draft.put_local(layout::ENROLMENT_KEY, &enrolment);
         }
+        self.riders.add_to(&mut draft);
         self.store.commit(draft)?;
         Ok(())
     }

@@ -509,6 +509,16 @@ impl Network {
         self.node.new_event(login, action, detail)
     }
 
+    /// Passes an event on if it has been stored, as it may have been by a call that failed later.
+    pub fn note_event_if_stored(&self, event: Event) -> Result<bool> {
+        let (key, _) = event.to_record();
+        let is_stored = self.node.store.snapshot().local(&key)?.is_some();
+        if is_stored {
+            self.note_stored_events(&[event]);
+        }
+        Ok(is_stored)
+    }
+
     /// Stores an event by itself, and passes it on.
     pub fn store_event(&self, event: Event) -> Result<()> {
         self.node.store_events(&[event], None)

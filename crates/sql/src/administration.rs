@@ -100,10 +100,7 @@ pub fn declare(library: &mut Library) {
         "siding.release(node text) -> bool",
         Body::Scalar(|call| recording(call, release)),
     );
-    command(
-        "siding.take_schema() -> void",
-        Body::Scalar(|call| recording(call, take_schema)),
-    );
+    command("siding.take_schema() -> void", Body::Scalar(take_schema));
     command("siding.sync_now() -> void", Body::Scalar(sync_now));
     command(
         "siding.set_sync_mode(mode text) -> void",
@@ -367,7 +364,8 @@ fn release(call: &Call) -> Result<Value> {
 fn take_schema(call: &Call) -> Result<Value> {
     let runner = lasting_administrator(call)?;
     let interrupt = runner.session.connection.interrupt();
-    void(runner.engine().database.take_schema(interrupt))
+    let take = |event: Option<&_>| runner.engine().database.take_schema(interrupt, event);
+    void(runner.record_lasting_event(events::describe(call), take))
 }
 
 /// Makes a call that may change the schema, and records it.

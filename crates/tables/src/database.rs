@@ -196,9 +196,14 @@ impl Database {
     }
 
     /// Makes this node the owner of the schema, by force if the right does not come soon.
-    pub fn take_schema(&self, interrupt: &Interrupt) -> Result<()> {
+    /// A `record` for the local key space goes into the same commit.
+    pub fn take_schema(
+        &self,
+        interrupt: &Interrupt,
+        record: Option<&(Vec<u8>, Vec<u8>)>,
+    ) -> Result<()> {
         self.require_schema_rights()?;
-        self.ownership.take(interrupt)
+        self.ownership.take(interrupt, record)
     }
 
     /// Does at once what is otherwise done in the background: looks into all that merges have left to look into.

@@ -128,26 +128,34 @@ impl Ownership {
     }
 
     /// Makes this node the owner, and checks the schema.
-    pub fn take(&self, interrupt: &Interrupt) -> Result<()> {
+    pub fn take(&self, interrupt: &Interrupt, record: Option<&(Vec<u8>, Vec<u8>)>) -> Result<()> {
         let ticket = self.wait_to_enter(PATIENCE_BEFORE_FORCE, interrupt)?;
         if let Err(obstacle) = ticket {
             let reason = &self.explain(obstacle).message;
             tracing::info!(reason, "taking the schema by force");
         }
-        let outcome = self.write_taking(ticket.ok(), interrupt);
+        let outcome = self.write_taking(ticket.ok(), interrupt, record);
         if let Ok(ticket) = ticket {
             self.leave(ticket);
         }
         outcome.and_then(|()| self.tend())
     }
 
-    fn write_taking(&self, ticket: Option<Ticket>, interrupt: &Interrupt) -> Result<()> {
+    fn write_taking(
+        &self,
+        ticket: Option<Ticket>,
+        interrupt: &Interrupt,
+        record: Option<&(Vec<u8>, Vec<u8>)>,
+    ) -> Result<()> {
         let lineage = Lineage::of(&self.store).map_err(from_members)?;
         let state = &mut self.between_commits(interrupt)?;
         let snapshot = self.store.snapshot();
         let link = self.consult(state, &snapshot, |steward, view| steward.take(view, ticket))?;
         let mut draft = self.draft(vec![link], &snapshot)?;
         draft.put_local(TAKEN_BY_COPY, &lineage.id.to_be_bytes());
+        if let Some((key, value)) = record {
+            draft.put_local(key, value);
+        }
         self.store.commit(draft).map(drop).map_err(from_store)
     }
 

@@ -5,7 +5,7 @@
 use std::time::{Duration, SystemTime};
 
 use siding_tables::{Snapshot, from_members};
-use siding_values::{Call, Result, Value, error};
+use siding_values::{Call, Result, Value};
 
 use super::relations::time;
 use super::{ALL_SCOPES, from_network};
@@ -13,6 +13,9 @@ use crate::functions::runner;
 use crate::runner::{Effect, Runner};
 
 pub const COLUMNS: &str = "at timestamptz, node text, login text, action text, detail text";
+
+/// A key and a value of the store's local key space.
+type Record = (Vec<u8>, Vec<u8>);
 
 impl Runner {
     pub fn record_event(&self, action: &str, detail: String) {
@@ -22,17 +25,26 @@ impl Runner {
         }
     }
 
-    /// The same for a change that no rollback takes back. That has been made, so a failure is only a warning.
-    pub fn record_lasting_event(&self, action: &str, detail: String) {
+    /// The same for a `change` that commits by itself, which no rollback takes back.
+    ///
+    /// Changes of the membership take the event along. Any other must commit the record that it is given.
+    pub fn record_lasting_event<T>(
+        &self,
+        (action, detail): (String, String),
+        change: impl FnOnce(Option<&Record>) -> Result<T>,
+    ) -> Result<T> {
         let (network, login) = (&self.engine().network, &self.session.activity.user);
-        if let Some(event) = network.new_event(login, action, detail)
-            && let Err(error) = network.store_event(event)
-        {
-            self.warn(error!(
-                WARNING,
-                "the change is not in siding.events: {error}"
-            ));
+        let Some(event) = network.new_event(login, &action, detail) else {
+            return change(None);
+        };
+        let (record, riders) = (event.to_record(), &network.membership().riders);
+        let outcome = riders.during(record.clone(), || change(Some(&record)));
+        let is_stored = network.note_event_if_stored(event.clone());
+        // A call that had nothing to change has committed nothing.
+        if outcome.is_ok() && !is_stored.map_err(from_network)? {
+            network.store_event(event).map_err(from_network)?;
         }
+        outcome
     }
 }
 
@@ -57,12 +69,9 @@ pub(super) fn describe(call: &Call) -> (String, String) {
     (format!("siding.{}", function.name), arguments.join(", "))
 }
 
-/// Makes a call that commits by itself, and records it if it succeeds.
+/// Makes a call that changes the membership, and records it in the same commit.
 pub(super) fn recording<T>(call: &Call, body: impl FnOnce(&Call) -> Result<T>) -> Result<T> {
-    let outcome = body(call)?;
-    let (action, detail) = describe(call);
-    runner(call)?.record_lasting_event(&action, detail);
-    Ok(outcome)
+    runner(call)?.record_lasting_event(describe(call), |_| body(call))
 }
 
 /// The membership itself says when each node joined, so that needs no record.

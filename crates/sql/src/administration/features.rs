@@ -12,7 +12,7 @@ use crate::runner::Runner;
 pub const COLUMNS: &str = "name text, is_enabled bool, waiting_for _text";
 
 pub fn declare(library: &mut Library) {
-    let enable = Body::Scalar(|call| recording(call, enable_feature));
+    let enable = Body::Scalar(enable_feature);
     (library.declare("siding.enable_feature(name text) -> void", enable))
         .volatile()
         .accepts_null();
@@ -31,7 +31,9 @@ fn enable_feature(call: &Call) -> Result<Value> {
     if let Some(feature) = (membership.feature_to_enable(call.text(0))).map_err(from_members)? {
         take_schema_from_too_old(runner, &feature)?;
     }
-    let too_old = (membership.enable_feature(call.text(0))).map_err(from_members)?;
+    let too_old = recording(call, |_| {
+        (membership.enable_feature(call.text(0))).map_err(from_members)
+    })?;
     if call.text(0) == ROLES_FEATURE && runner.transaction.require_full_depot().is_ok() {
         runner.record_owners_of_earlier_functions()?;
     }
@@ -52,7 +54,7 @@ fn take_schema_from_too_old(runner: &Runner, feature: &Feature) -> Result<()> {
     let owner = database.schema_owner()?;
     let too_old = (network.membership().members_below(feature.level)).map_err(from_members)?;
     if let Some(owner) = too_old.iter().find(|it| Some(it.node) == owner) {
-        database.take_schema(runner.session.connection.interrupt())?;
+        database.take_schema(runner.session.connection.interrupt(), None)?;
         let name = &owner.name;
         runner.warn(error!(
             WARNING,

@@ -39,10 +39,11 @@ fn cancel_invite(call: &Call) -> Result<Value> {
         None => row_argument(call)?,
     };
     let membership = runner.engine().network.membership();
-    (membership.cancel_invite(id, text.is_some())).map_err(from_members)?;
     let shown = row_id(id).to_text(&siding_values::Type::UUID, call.context);
-    runner.record_lasting_event("siding.cancel_invite", format!("id => {shown}"));
-    void(Ok(()))
+    let event = ("siding.cancel_invite".to_owned(), format!("id => {shown}"));
+    void(runner.record_lasting_event(event, |_| {
+        (membership.cancel_invite(id, text.is_some())).map_err(from_members)
+    }))
 }
 
 pub fn rows(runner: &Runner, _: &Snapshot) -> Result<Vec<Vec<Value>>> {

@@ -11,6 +11,7 @@ use siding_values::{
     Body, Call, Context, Library, Result, Type, Value, bail, error, timestamp_from_unix_micros,
 };
 
+use super::events::recording;
 use super::relations::count;
 use super::{administrator, changing_schema, from_network, lasting_administrator};
 use crate::ageing::Outlook;
@@ -166,7 +167,9 @@ fn set_depot_retention(call: &Call) -> Result<Value> {
     }
     membership.use_feature(AGEING).map_err(from_members)?;
     engine.open_periods(&runner.catalog())?;
-    void(membership.set_depot_retention(weeks).map_err(from_members))
+    void(recording(call, |_| {
+        membership.set_depot_retention(weeks).map_err(from_members)
+    }))
 }
 
 fn age_now(call: &Call) -> Result<Value> {
