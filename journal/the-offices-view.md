@@ -23,14 +23,24 @@ A probe is that same question with no batch named and a ticket of its own, so 0.
 
 **No clock is compared.** An answer has each mark's age and how long the question waited, and the asker counts from when it asked. Each hop therefore loses half a round trip, and never gains.
 Ages are by a clock that adds every step back to the wall clock. Times corrected by the measured skew would have been less code, but the skew's error goes either way.
-A step back while a node is stopped shows only as far as it exceeds the stop. No record on that node can tell the rest.
+
+**A step back while a node is stopped** at first showed only as far as it exceeded the stop, and a regional depot passed the error on to an office whose clock was right.
+
+| option | verdict |
+| --- | --- |
+| Forget the marks at each start | Right, but a fleet's only depot would then list every absent crew as never having delivered. |
+| The machine's uptime | Exact within one boot, and chosen for that. |
+| The skew that the greeting measures | It errs either way, and misses a peer that was set back too while it ran. |
+| Ask each peer for its clock that never goes back, and date the marks by the first that is met again | Chosen for a reboot. It takes both ends of the round trip, so it can only make a mark earlier. |
+
+What is left needs both machines off and both clocks set back. Their disks and clocks are then exactly those of a shorter stop.
 
 **The cost is flat because the asker sets the pace**: 50 ms for each mark of 40 bytes or so. The marks that have moved furthest go first. That is the bound by construction, and no fleet of 3,000 was run.
 A mark that is told causes a probe which marks nobody else, or depots in a ring would wake each other for ever.
 
 **Attachments are checked at the end, on the full depot.** It lists those of the tablet that it lacks when a mark of rows comes, and waits for just those. "It lacks none" would never be true of a tablet that keeps taking photographs.
-A depot with a limit has no such list, and takes a keeper's word. That is the one mark that is not about its own disk, so it drops them when it meets a depot that is restored. A restore that it does not meet leaves them
-too late until the tablet has offered the files again.
+A depot with a limit has no such list, and takes a keeper's word. That is the one mark that is not about its own disk. It first dropped them when it met a depot that was restored, which left them too late after a restore that it missed.
+To remember each keeper's incarnation would still have been wrong until they met. So that word now belongs to the connection, ends with it, and is neither saved nor passed on.
 
 An attachment that is listed as lost no longer holds the time up. Otherwise one damaged file would keep a tablet on the list for good, with nothing that an operator could do.
 

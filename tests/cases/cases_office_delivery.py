@@ -5,6 +5,7 @@ import random
 import subprocess
 import time
 import urllib.request
+import uuid
 
 from fleet import free_port
 from rig import answer, case, skewed, until
@@ -155,6 +156,91 @@ def time_outlasts_a_restart_and_not_a_restore(f):
     stays_before(f, office, tablet, written)
     tablet.start()
     passes(f, office, tablet, written)
+
+
+def set_back_while_stopped(f, node, has_rebooted):
+    """The stop is longer than the step, so the clock never reads less than it has."""
+    node.stop()
+    time.sleep(6)
+    node.env = skewed(0)
+    if has_rebooted:
+        (f.dir / "boot").write_text(str(uuid.uuid4()))
+        node.env["SHIM_BOOT_ID"] = str(f.dir / "boot")
+
+
+def passes_on_a_time_after_its_clock_was_set_back(f, has_rebooted):
+    office = head_office(f, *SCHEMA)
+    hub = regional(f, "hub", office, [1])
+    tablet = tablet_of(f, "tablet", office, [hub], [1])
+    hub.stop()
+    hub.env = skewed(5)
+    hub.start()
+    passes(f, office, tablet, write(tablet, 1))
+    office.stop()
+    delivered = write(tablet, 2)
+    time.sleep(4)
+    tablet.cut()
+    written = write(tablet, 3)
+    tablet.stop()
+    set_back_while_stopped(f, hub, has_rebooted)
+    hub.start(wait=False)
+    office.start()
+    passes(f, office, tablet, delivered - 2)
+    stays_before(f, office, tablet, written)
+
+
+@case("wrong")
+def clock_that_is_set_back_during_a_stop_makes_no_time_late(f):
+    passes_on_a_time_after_its_clock_was_set_back(f, has_rebooted=False)
+
+
+@case("wrong")
+def clock_that_is_set_back_during_a_reboot_makes_no_time_late(f):
+    passes_on_a_time_after_its_clock_was_set_back(f, has_rebooted=True)
+
+
+@case("wrong")
+def only_depot_dates_its_times_by_a_tablet_after_a_reboot(f):
+    office, away = f.pair(*SCHEMA)
+    present = f.add("present", [office], (1,))
+    office.stop()
+    office.env = skewed(5)
+    office.start()
+    delivered = write(away, 1)
+    for tablet in away, present:
+        tablet.rows("SELECT siding.sync_now()")
+        f.require(until(lambda: through(office, tablet) >= delivered + 5, PATIENCE), "advances: not after the restart")  # noqa: B023
+    away.cut()
+    present.cut()
+    written = write(away, 2)
+    set_back_while_stopped(f, office, has_rebooted=True)
+    f.expect(through(office.start(), away) < written, "not-late: before it has met a peer")
+    present.heal()
+    present.rows("SELECT siding.sync_now()")
+    f.expect(until(lambda: through(office, away), PATIENCE), "kept: a reboot has lost the time")
+    f.expect(through(office, away) < written, "not-late: after it has met a peer")
+
+
+@case("wrong")
+def office_that_misses_its_keepers_restore_takes_the_time_back(f):
+    keeper = head_office(f, *SCHEMA)
+    office = f.add("limited", [keeper], flags=["--attachments-mb", "1"])
+    tablet = f.add("tablet", [keeper], (1,))
+    back_up(f, keeper)
+    take(tablet, [1])
+    taken = time.time()
+    passes(f, office, tablet, taken)
+    tablet.stop()
+    office.stop()
+    restore(f, keeper)
+    keeper.stop()
+    keeper.start()
+    office.start()
+    f.sync(office)
+    f.require(keeper.rows("SELECT is_local FROM siding.attachments") == [(False,)], "set-up: the keeper has the file")
+    stays_before(f, office, tablet, taken)
+    tablet.start()
+    passes(f, office, tablet, taken)
 
 
 @case("held")

@@ -17,6 +17,10 @@ pub enum OfficeNotice {
     Events(Vec<Event>),
     /// From a depot to a tablet: whether it has lost contact with every other depot.
     CutOff(bool),
+    /// Asks for one [`OfficeNotice::Clock`].
+    AskForClock,
+    /// The sender's clock in microseconds, plus all that it knows it to have been set back.
+    Clock(i64),
 }
 
 /// A part of one node's work.

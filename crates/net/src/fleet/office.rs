@@ -8,6 +8,7 @@ pub(crate) mod delivered;
 pub(crate) mod events;
 mod ledger;
 mod marks;
+mod witnesses;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -57,6 +58,7 @@ pub(crate) struct Lane {
     to_send: tokio::sync::Mutex<mpsc::Receiver<OfficeNotice>>,
     pub marks: marks::Lane,
     events: events::Lane,
+    witnesses: witnesses::Lane,
     is_peer_cut_off: AtomicBool,
 }
 
@@ -68,6 +70,7 @@ impl Default for Lane {
             to_send: to_send.into(),
             marks: marks::Lane::default(),
             events: events::Lane::default(),
+            witnesses: witnesses::Lane::default(),
             is_peer_cut_off: AtomicBool::new(false),
         }
     }
@@ -104,6 +107,8 @@ pub(crate) async fn serve(node: &Arc<Node>, connection: &Connection) -> Ending {
         }
         tokio::select! {
             ending = marks::answer(node, connection) => ending,
+            ending = witnesses::ask(node, connection) => ending,
+            ending = witnesses::answer(node, connection) => ending,
             ending = events::tell(node, connection) => ending,
             ending = cut_off::tell(node, connection) => ending,
         }
@@ -125,6 +130,8 @@ pub(crate) async fn hear(
             lane.marks.hear_question(with_attachments)
         }
         OfficeNotice::Marks(marks) => lane.marks.hear_answer(marks),
+        OfficeNotice::AskForClock => lane.witnesses.hear_question(),
+        OfficeNotice::Clock(reading) => lane.witnesses.hear_answer(reading),
         OfficeNotice::EventSums(sums) => lane.events.hear_sums(sums),
         OfficeNotice::Events(told) => events::hear(node, connection.peer, told).await?,
         OfficeNotice::CutOff(is_so) => lane.is_peer_cut_off.store(is_so, Ordering::Relaxed),

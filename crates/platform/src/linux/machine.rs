@@ -1,8 +1,10 @@
 //! Facts about the machine, and the limits that this process runs under.
 
 use std::path::Path;
+use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
+use rustix::time::{ClockId, clock_gettime};
 
 pub use super::slices::LongSlices;
 
@@ -20,6 +22,11 @@ pub fn host_name() -> String {
 pub fn boot_id() -> Option<u128> {
     let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
     u128::from_str_radix(&id.trim_end().replace('-', ""), 16).ok()
+}
+
+/// The time since the [boot](boot_id), sleep included. Nobody can set it.
+pub fn uptime() -> Option<Duration> {
+    clock_gettime(ClockId::Boottime).try_into().ok()
 }
 
 /// How many files and sockets the process may have open.

@@ -25,6 +25,11 @@ pub fn boot_id() -> Option<u128> {
     None
 }
 
+/// It is of no use without a [`boot_id`].
+pub fn uptime() -> Option<std::time::Duration> {
+    None
+}
+
 pub fn open_file_limit() -> Option<u64> {
     None
 }

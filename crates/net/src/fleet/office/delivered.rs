@@ -2,7 +2,7 @@
 //!
 //! When the [mark](super::ledger) of a node's rows has moved, the depot lists that node's attachments which it lacks. Once it has
 //! those, all is there up to that mark, whatever has been written since. A full depot that keeps no attachments *borrows* the
-//! word of one that does.
+//! word of one that does, and only while it hears from that one, since it would not learn of a restore.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -104,15 +104,23 @@ impl Node {
         self.holds_everything(self.id) && self.replica.blobs().has_attachment_limit()
     }
 
-    /// For when a depot has been restored, and so may have lost attachments that it had.
-    pub(super) fn forget_borrowed_marks(&self) {
-        if self.borrows_marks() {
-            self.with_ledger(|it, _| it.marks.retain(|key, _| key.1 != Part::WithAttachments));
-            self.office.marks_moved.send_replace(());
+    /// For each author, the latest word of the keepers that this node hears from.
+    fn borrowed_marks(&self) -> BTreeMap<NodeId, Moment> {
+        let mut latest = BTreeMap::new();
+        for connection in self.connections().iter().filter(|it| !it.line.is_silent()) {
+            for (&author, &at) in connection.office.marks.borrowed.lock().iter() {
+                let known = latest.entry(author).or_insert(at);
+                *known = at.max(*known);
+            }
         }
+        latest
     }
 
     fn review_marks(&self, waiting: &mut Waiting) -> Result<Lag> {
+        if self.borrows_marks() {
+            // They are from before it had a limit, and it may evict those files now.
+            self.with_ledger(|it, _| it.marks.retain(|key, _| key.1 != Part::WithAttachments));
+        }
         let in_regions = self.with_ledger(|ledger, _| {
             let keys = ledger.marks.keys();
             Vec::from_iter(
@@ -190,7 +198,7 @@ impl Node {
     }
 
     pub fn save_marks(&self) {
-        let (is_empty, bytes) = self.with_ledger(|it, _| (it.marks.is_empty(), it.to_bytes()));
+        let (is_empty, bytes) = self.with_ledger(|it, _| (it.is_empty(), it.save()));
         if (!is_empty || self.store.spare(FILE).is_some())
             && let Err(error) = self.store.keep_spare(FILE, &bytes)
         {
@@ -203,12 +211,17 @@ impl Node {
         if !self.holds_everything(self.id) {
             return BTreeMap::new();
         }
+        let borrowed = self.borrows_marks().then(|| self.borrowed_marks());
         self.with_ledger(|ledger, now| {
-            let whole = ledger
-                .marks
-                .iter()
-                .filter(|(key, _)| key.1 == Part::WithAttachments);
-            let times = whole.map(|(key, at)| (key.0, *at)).chain([(self.id, now)]);
+            let of_rows = ledger.marks.iter().filter(|it| it.0.1 == Part::AllRows);
+            let times = of_rows.filter_map(|(&(author, _), &rows_at)| {
+                let files_at = match &borrowed {
+                    Some(borrowed) => *borrowed.get(&author)?,
+                    None => ledger.mark(author, Part::WithAttachments)?,
+                };
+                Some((author, rows_at.min(files_at)))
+            });
+            let times = times.chain([(self.id, now)]);
             let time = |at| SystemTime::UNIX_EPOCH + Duration::from_micros(ledger.wall_time(at));
             times.map(|(node, at)| (node, time(at))).collect()
         })

@@ -1,13 +1,16 @@
 //! The *marks*: for each part of each node's work, the time before which all of it is on this node's own disk.
 //!
 //! They are kept in a file beside the database, as the [sightings](crate::fleet::last_seen) are. They are forgotten when the
-//! database has gone back, so no restore leaves a mark that is not true.
+//! database has gone back, so no restore leaves a mark that is not true. After a reboot they wait for a [witness](super::witnesses).
 
 use std::collections::BTreeMap;
+use std::mem::take;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use siding_members::Member;
+use siding_platform::machine;
 use siding_store::{NodeId, ScopeId, ScopeSet, Store};
 
 use crate::greeting::encode;
@@ -29,23 +32,55 @@ pub(super) struct Ledger {
     last_reading: Moment,
     #[serde(skip, default = "Instant::now")]
     last_read_at: Instant,
+    /// The machine's boot and its uptime in microseconds, when this was saved.
+    saved_at: Option<(u128, i64)>,
     pub marks: MarkTable,
+    witnesses: Witnesses,
+    /// The marks of an earlier boot, and those who can date them.
+    undated: (MarkTable, Witnesses),
+}
+
+/// For each peer, and whether it is a depot: how far this node's clock is ahead of its own, at the most.
+type Witnesses = BTreeMap<(NodeId, bool), i64>;
+
+fn boot_and_uptime() -> Option<(u128, i64)> {
+    machine::boot_id().zip(machine::uptime().map(|it| it.as_micros() as i64))
 }
 
 impl Ledger {
     /// A file that cannot be read costs only the marks.
     pub fn load(store: &Store) -> Self {
         let saved = postcard::from_bytes(&store.spare(FILE).unwrap_or_default());
-        saved.unwrap_or_else(|_| Self {
+        let mut ledger = saved.unwrap_or_else(|_| Self {
             incarnation: store.incarnation(),
             set_back: 0,
             last_reading: 0,
             last_read_at: Instant::now(),
+            saved_at: None,
             marks: MarkTable::new(),
-        })
+            witnesses: Witnesses::new(),
+            undated: Default::default(),
+        });
+        match ledger.saved_at.zip(boot_and_uptime()) {
+            Some(((boot, then), (same, now))) if boot == same && then <= now => {
+                ledger.last_reading += now - then;
+            }
+            _ => {
+                let earlier = (take(&mut ledger.marks), take(&mut ledger.witnesses));
+                if !earlier.1.is_empty() {
+                    ledger.undated = earlier;
+                }
+            }
+        }
+        ledger
     }
 
-    pub fn to_bytes(&self) -> bytes::Bytes {
+    pub fn is_empty(&self) -> bool {
+        self.marks.is_empty() && self.undated.0.is_empty()
+    }
+
+    pub fn save(&mut self) -> bytes::Bytes {
+        self.saved_at = boot_and_uptime();
         encode(self)
     }
 
@@ -53,20 +88,43 @@ impl Ledger {
     pub fn catch_up(&mut self, store: &Store) -> Moment {
         if std::mem::replace(&mut self.incarnation, store.incarnation()) != self.incarnation {
             self.marks.clear();
+            self.undated = Default::default();
         }
         let wall = (store.options().clock)() as i64;
         let expected = self.last_reading + self.last_read_at.elapsed().as_micros() as i64;
         let lag = expected - (wall + self.set_back);
         if lag > LEAST_STEP.as_micros() as i64 {
             self.set_back += lag;
+        } else if -lag > LEAST_STEP.as_micros() as i64 {
+            for lead in self.witnesses.values_mut() {
+                *lead = lead.saturating_sub(lag);
+            }
         }
         (self.last_reading, self.last_read_at) = (wall + self.set_back, Instant::now());
         self.last_reading
     }
 
+    /// Takes in that this node's clock is ahead of a peer's by something within `lead`.
+    pub fn meet_witness(
+        &mut self,
+        peer @ (_, is_depot): (NodeId, bool),
+        lead: RangeInclusive<i64>,
+    ) {
+        self.witnesses.insert(peer, *lead.end());
+        let witnesses = &self.undated.1;
+        // A tablet's clock is more often set forward, which would make every mark too early.
+        let is_heeded = is_depot || witnesses.keys().all(|(_, is_depot)| !is_depot);
+        if let Some(earlier) = witnesses.get(&peer).filter(|_| is_heeded) {
+            let lost = earlier.saturating_sub(*lead.start()).max(0);
+            for ((node, part), at) in take(&mut self.undated).0 {
+                self.raise(node, part, at.saturating_sub(lost));
+            }
+        }
+    }
+
     /// In microseconds since 1970, by the wall clock as it is set now.
     pub fn wall_time(&self, moment: Moment) -> u64 {
-        (moment - self.set_back).max(0) as u64
+        moment.saturating_sub(self.set_back).max(0) as u64
     }
 
     pub fn mark(&self, node: NodeId, part: Part) -> Option<Moment> {

@@ -16,6 +16,7 @@
 //! however large the fleet is. Tablets keep marks only of their mates, for the depot to hear of those that never call it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -54,6 +55,8 @@ pub(crate) struct Lane {
     answer: watch::Sender<Option<Marks>>,
     /// What the peer has been told, or has told this node.
     told: Mutex<MarkTable>,
+    /// Up to when the peer has each author's attachments, if this node [borrows](super::delivered) its word.
+    pub(super) borrowed: Mutex<BTreeMap<NodeId, Moment>>,
 }
 
 impl Lane {
@@ -84,9 +87,6 @@ pub(super) async fn gather(node: &Node, connection: &Connection) -> Ending {
             && (node.is_depot(node.id) || vouches_for_mate(node, peer))
     })
     .await;
-    if node.is_depot(peer) && is_stale(connection) {
-        node.forget_borrowed_marks();
-    }
     // One at a time, since a session has one probe open.
     let turn = tokio::sync::Mutex::new(());
     tokio::select! {
@@ -161,9 +161,10 @@ async fn mark_others(
     .await;
     let mut answers = lane.answer.subscribe();
     loop {
-        until(node, || !connection.is_resting()).await;
-        let is_depot = node.is_depot(peer);
-        let with_attachments = node.holds_everything(peer) && node.borrows_marks();
+        // A keeper's word has no way round.
+        let borrows = || node.holds_everything(peer) && node.borrows_marks();
+        until(node, || !connection.is_resting() || borrows()).await;
+        let (is_depot, with_attachments) = (node.is_depot(peer), borrows());
         // An answer that was sent before the question would be taken for too late a time.
         lane.answer.send_replace(None);
         let asked_at = node.with_ledger(|_, now| now);
@@ -182,10 +183,19 @@ async fn mark_others(
 
         let mut marks = Vec::new();
         for (author, part, age) in ages {
-            let is_asked_for = with_attachments || part != Part::WithAttachments;
-            if is_asked_for && author != peer && (is_depot || !node.is_depot(author)) {
-                marks.push((author, part, answered_at.saturating_sub(micros(age))));
+            let at = answered_at.saturating_sub(micros(age));
+            if part != Part::WithAttachments {
+                if author != peer && (is_depot || !node.is_depot(author)) {
+                    marks.push((author, part, at));
+                }
+            } else if with_attachments && node.authority.member(author).is_some() {
+                lane.borrowed.lock().insert(author, at);
             }
+        }
+        // The way round brings the rows, and their marks.
+        if with_attachments && connection.is_resting() {
+            timer::sleep(QUESTION_PAUSE + pause).await;
+            continue;
         }
         let held_turn = turn.lock().await;
         let fetched = probe(node, connection).await;
@@ -243,6 +253,7 @@ fn untold_marks(
     connection: &Connection,
     with_attachments: bool,
 ) -> Vec<(NodeId, Part, u64)> {
+    let with_attachments = with_attachments && !node.borrows_marks();
     let mut told = connection.office.marks.told.lock();
     node.with_ledger(|ledger, now| {
         let mut news = Vec::new();
