@@ -59,3 +59,28 @@ We had `Document::is_here` ask where that cell points, and the test passed. But 
 
 The cause is wider than moves. By reading, if a mate leaves out a write behind true heads, a node that goes on showing the row has the earlier value until the repair.
 Only a damaged node that sent no head beyond its holes would end all of these.
+
+## A salvaged node warns its peers
+
+With real damage and a salvage on a mate, a tablet counted 19,872 of one insert's 20,000 rows, although its depot had them all. So did a regional depot, which passed that on to its crew.
+
+| option (all but the last only reasoned about) | verdict |
+| --- | --- |
+| The damaged node sends nothing to mates, or leaves the stretch with the holes out | No new format. But a mate that has the writes could no longer repair it, and what only the damaged node has could not reach a depot through a mate. |
+| A salvage always takes its lanes back, and depends on the lost places | It announces millions of rows again, and a true loss needs a release. |
+| A warning in the round's terms | An earlier attempt, which is lost, had the node warn its peers, and mended tablets but not depots. Terms do not outlast a restart, or go with a batch that is passed on. |
+| A warning in the manifest | Steps, pieces, narrowed batches and staging files would each have to carry it, and strip it for 0.6.0. |
+| Go by the list of losses | It is global, so a mate with other scopes could bring the end of a warning before the writes. |
+| **A warning that is a row of the scope** | Chosen. It is in the very snapshot that lacks the writes, so every way of sending carries it, and 0.6.0 passes it on unread. |
+
+The receiver holds such a batch back until its own store covers the places (`sync/src/apply/losses.rs`). Held work already goes to a full depot, which takes it and says what it lacks too (`store/src/repair/warnings.rs`).
+
+Three things were needed besides. No other peer may leave out what such a batch has, or the depot would leave out the very rows. A repair goes behind the heads, so a batch from before it
+must be fetched again. And a restart skipped the frames that had "no requirements", so the first version forgot the warning after a kill, which its case showed.
+
+**Cost.** A salvaged node's older work reaches a peer that lacks the lost places only by way of a full depot, and is downloaded twice. Its new transactions overtake. Other fleets pay one comparison for each item.
+
+**Still open.** A full depot takes the batch although an absent tablet may have the writes: to wait for every tablet that might would hold the only copy of the rest back for a week.
+`full_depot_waits_for_a_mate_that_has_what_a_tablet_has_lost` is expected to fail. A node of 0.6.0 neither warns, heeds nor accepts, and the test of a returning row has such a silent mate.
+
+**Tests.** `--case salvage_warnings`, and `a_salvage_leaves_no_deleted_row_alive` in the simulation, which shows that every hold ends.

@@ -10,3 +10,4 @@ mod missed_deletes;
 mod reannounced;
 pub(crate) mod reprieve;
 pub(crate) mod salvage;
+pub(crate) mod warnings;

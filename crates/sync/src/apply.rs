@@ -1,6 +1,7 @@
 //! Deciding which staged batches are ready, and applying them to the store.
 
 pub(crate) mod doubts;
+mod losses;
 pub(crate) mod merge;
 pub(crate) mod readiness;
 pub(crate) mod rush;

@@ -54,7 +54,7 @@ use crate::staging::recovery::recover_inbox;
 use crate::staging::refusal::Refusal;
 use crate::staging::retained::Retention;
 use crate::staging::shortage::{Shortages, Unfitting};
-use crate::staging::transfer::{Transfer, TransferId, TransferState};
+use crate::staging::transfer::{Blocker, Transfer, TransferId, TransferState};
 use crate::staging::view::InboxView;
 
 const HIDING_PAUSE: Duration = Duration::from_secs(2);
@@ -729,7 +729,14 @@ impl Replica {
         theirs.find_map(Transfer::doubt)
     }
 
-    /// The scopes of the heads in this peer's held batches that would bring doubts.
+    /// Whether a batch of this peer's is held back for writes that its sender has lost.
+    pub fn awaits_lost_writes(&self, peer: &NodeId) -> bool {
+        let inbox = self.inbox.lock();
+        let mut transfers = inbox.transfers.iter();
+        transfers.any(|it| it.peer == *peer && it.loss.is_some())
+    }
+
+    /// The scopes of the heads in this peer's held batches that would bring doubts, or in which it has lost writes.
     pub(crate) fn doubted_scopes(&self, peer: &NodeId) -> Vec<ScopeId> {
         let doubts = Judge::new(&self.view(), &*self.authority).doubts_of(*peer);
         let shown = self.store.snapshot().shown_scopes();
@@ -739,7 +746,13 @@ impl Replica {
             shown.contains(rows) && shown.contains(doubt.named_in)
         };
         let blamed = doubts.into_iter().filter(|(doubt, _)| is_shown(doubt));
-        Vec::from_iter(BTreeSet::from_iter(blamed.map(|(_, scope)| scope)))
+        let mut scopes = BTreeSet::from_iter(blamed.map(|(_, scope)| scope));
+        for transfer in self.inbox.lock().transfers.iter() {
+            if let Some(Blocker::Loss(scope)) = transfer.loss.filter(|_| transfer.peer == *peer) {
+                scopes.insert(scope);
+            }
+        }
+        Vec::from_iter(scopes)
     }
 
     /// Has a depot clear what its members' present scopes call for. Call it whenever those may have changed.

@@ -62,6 +62,8 @@ const PEER_HAS_NO_ROOM: &str = "this peer has no room for what this node sends, 
                                 its disk is full or failing; free some space there";
 const OVER_QUOTA: &str = "this node has sent more than its quota for a day to this peer; the rest waits, \
                           or raise --peer-quota-mb there";
+const AWAITS_LOST_WRITES: &str = "a batch from this peer is held back, since it lacks writes that a damaged disk has lost; \
+    it waits until another peer has brought those, or a full depot has had the batch";
 const STRANDED: &str = "this node holds scopes in which its right to write has lapsed, so it cannot hand them over; \
                         to let it, call siding.set_scopes for it again on a depot";
 const HIDING: &str = "this node keeps scopes that it has lost, and does not show them, until it can hand them over; \
@@ -243,7 +245,8 @@ impl Node {
             .map(|connection| connection.last_synced_at());
         let awaited = node.map_or_else(Vec::new, |node| self.replica.awaited_scopes(&node));
         let doubt = node.and_then(|node| self.replica.doubt(&node));
-        let held_back = !awaited.is_empty() || doubt.is_some();
+        let awaits_lost_writes = node.is_some_and(|node| self.replica.awaits_lost_writes(&node));
+        let held_back = !awaited.is_empty() || doubt.is_some() || awaits_lost_writes;
         // A failure says more than the silence that follows it.
         let failure = peer.trouble.clone().filter(|trouble| !trouble.passes());
         let silence = (!peer.connections.is_empty()).then(Trouble::silence);
@@ -274,6 +277,7 @@ impl Node {
             it + "; the sender's own work that does not rest on it is delivered meanwhile"
         });
         let waiting = match node {
+            _ if awaits_lost_writes => Some(AWAITS_LOST_WRITES.to_owned()),
             Some(node) if !awaited.is_empty() => Some(format!(
                 "a batch from this peer is held back {}",
                 self.explain_hold((node, self.id), &awaited, members())

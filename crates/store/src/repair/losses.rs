@@ -152,6 +152,15 @@ impl Snapshot {
         self.row_count(LOSSES) > 0
     }
 
+    /// Those of the lost `places` whose writes this node still lacks.
+    pub(super) fn still_missing(&self, mut places: DotSet, are_holes_told: bool) -> Result<DotSet> {
+        places.remove_all(&self.reannounced(places.scopes())?);
+        if are_holes_told {
+            places.remove_all(&self.vouched_for(&places)?);
+        }
+        self.vacant_part(&places)
+    }
+
     fn loss_entries(&self) -> Result<Vec<(RowKey, Document, Loss)>> {
         let mut losses = Vec::new();
         for row in self.rows(LOSSES).documents() {
@@ -173,10 +182,17 @@ fn places_in(entry: &Document) -> DotSet {
     places.unwrap_or_default()
 }
 
+/// The places in between are not missing, or are listed anyway, so this costs nothing but their checking.
+pub(super) fn shortened(places: DotSet) -> DotSet {
+    if places.range_count() > NAMED_RANGES_MAX {
+        places.spans()
+    } else {
+        places
+    }
+}
+
 fn encode(places: &DotSet) -> Vec<u8> {
-    // The places in between are not missing, or are listed anyway, so this costs an entry nothing but their checking.
-    let spans = (places.range_count() > NAMED_RANGES_MAX).then(|| places.spans());
-    postcard::to_stdvec(spans.as_ref().unwrap_or(places)).expect("places serialise")
+    postcard::to_stdvec(&shortened(places.clone())).expect("places serialise")
 }
 
 impl Store {
@@ -192,6 +208,7 @@ impl Store {
         let may_have_mended = may_have_mended
             || now.last_backfill() > before.sequence()
             || now.merged_since(before.sequence()).any(|it| it == LOSSES);
+        self.review_warnings(before, may_have_mended)?;
         self.unlist_recovered(|loss, places| {
             if loss.node != self.node() || may_have_mended {
                 return Ok(loss.node == self.node());
@@ -216,15 +233,12 @@ impl Store {
             return Ok(());
         }
         for (key, entry, loss) in snapshot.loss_entries()? {
-            let mut places = places_in(&entry);
+            let places = places_in(&entry);
             if places.is_empty() || !chosen(&loss, &places)? {
                 continue;
             }
-            places.remove_all(&snapshot.reannounced(places.scopes())?);
-            if entry.cell(HOLES_TOLD).is_some() {
-                places.remove_all(&snapshot.vouched_for(&places)?);
-            }
-            let missing = snapshot.vacant_part(&places)?;
+            let missing =
+                snapshot.still_missing(places.clone(), entry.cell(HOLES_TOLD).is_some())?;
             let cell = if missing.is_empty() {
                 (RECOVERED, vec![1])
             } else if missing != places && missing.range_count() <= NAMED_RANGES_MAX {
@@ -272,6 +286,11 @@ impl Store {
                 write_set.insert(key, Location::GLOBAL, cells)?;
             }
         }
-        self.commit(write_set).map(drop)
+        self.commit(write_set)?;
+        let mut places = DotSet::default();
+        for missed in losses.by_table.values() {
+            places.insert_all(&missed.places);
+        }
+        self.warn_of(&places, are_holes_told)
     }
 }

@@ -10,8 +10,9 @@
 //!    not hold or has hidden. A visitor's count in its own scopes too, and so do those in
 //!    periods of this node's regions that it has yet to gain. A release lowers a
 //!    dependency to what has survived of its lane;
-//! 3. the ordinary large values that their rows refer to are here; and
-//! 4. they put no row that has changed scope in doubt (`apply/doubts.rs`).
+//! 3. the ordinary large values that their rows refer to are here;
+//! 4. they put no row that has changed scope in doubt (`apply/doubts.rs`); and
+//! 5. the store has the writes that their senders have lost (`apply/losses.rs`).
 //!
 //! A complete transfer meets the first by itself. An interrupted one meets it once another has
 //! brought the rest from a snapshot that covers its own. Two that each hold what the other depends
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use siding_store::{Dependency, Doubt, Head, Item, NodeId, ScopeId, ScopeSet, Seq};
 
 use crate::apply::doubts::{Doubter, covered_by};
+use crate::apply::losses::Warnings;
 use crate::apply::merge::{check_in_time, check_rights};
 use crate::authority::{Authority, Review};
 use crate::error::Result;
@@ -366,6 +368,14 @@ impl<'a> Judge<'a> {
         mut left_out: BTreeMap<TransferId, Blocker>,
         scopes_of: impl Fn(&[&Transfer]) -> ScopeSet,
     ) -> Result<Group<'a>> {
+        if self.heeds_dependencies {
+            let warnings = Warnings::of(self.view, self.authority)?;
+            transfers.retain(|it| {
+                let blocker = warnings.blocker(it).filter(|_| !it.is_applying());
+                left_out.extend(blocker.map(|blocker| (it.id, blocker)));
+                blocker.is_none()
+            });
+        }
         loop {
             let scopes = scopes_of(&transfers);
             let mut join = Join::new(self, &transfers);

@@ -90,9 +90,12 @@ fn of_transfer(transfer: &Transfer) -> Option<Wait> {
                 let source = transfer.sources.iter().find(|source| source.id == *id)?;
                 Some(Wait::Source(source.peer))
             }
-            Blocker::Dependency(_) | Blocker::Scope | Blocker::Earlier(_) | Blocker::LateChange => {
-                Some(Wait::HeldBack)
-            }
+            Blocker::Dependency(_)
+            | Blocker::Scope
+            | Blocker::Earlier(_)
+            | Blocker::LateChange
+            | Blocker::Loss(_)
+            | Blocker::MendedLoss => Some(Wait::HeldBack),
         },
         TransferState::Applied | TransferState::Discarded | TransferState::Failed(_) => None,
     }

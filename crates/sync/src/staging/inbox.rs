@@ -452,6 +452,13 @@ impl Inbox {
             if lacks_blobs && !judged.manifest.is_passed_on() {
                 peers_owing_blobs.insert(judged.peer);
             }
+            let blocker = blockers.get(&judged.id).copied();
+            let loss = blocker.filter(|it| matches!(it, Blocker::Loss(_) | Blocker::MendedLoss));
+            if loss != judged.loss
+                && let Some(transfer) = self.transfers.get_mut(judged.id)
+            {
+                (transfer.loss, has_changed) = (loss, true);
+            }
             if !judged.has_last_frame {
                 continue;
             }
@@ -463,7 +470,7 @@ impl Inbox {
                 TransferState::Blocked(blocker) => Some(*blocker),
                 _ => continue,
             };
-            let mut new = blockers.get(&judged.id).copied();
+            let mut new = blocker;
             let waits_for_blobs = peers_owing_blobs.contains(&judged.peer)
                 || view
                     .transfers

@@ -206,6 +206,7 @@ impl Payload {
             let added = &addition.requirements;
             let has_signers = !added.signers.is_empty()
                 || !added.catalog.is_empty()
+                || !added.warnings.is_empty()
                 || !added.late_edits.is_empty();
             let finding = if !has_signers && addition.blobs.is_none() {
                 Finding::Plain
@@ -508,6 +509,10 @@ impl Payload {
             }
             addition.memory += bytes + KEPT_BYTES * item.cells.len();
             addition.requirements.catalog.push(Arc::new(item.clone()));
+        }
+        if siding_store::LossWarning::is_row(item.key, item.scope) {
+            addition.memory += bytes + KEPT_BYTES * item.cells.len();
+            addition.requirements.warnings.push(Arc::new(item.clone()));
         }
         if matches!(trust, Trust::None) {
             moves::check_signatures(store, &item)?;

@@ -87,6 +87,10 @@ pub(crate) enum Blocker {
     LateChange,
     /// With it, a row that has changed scope might be shown without its part of a transaction.
     Move(Doubt),
+    /// Its sender has lost writes in this scope, and the store lacks them too.
+    Loss(ScopeId),
+    /// Its sender had, and has since been mended. A new round fetches it again.
+    MendedLoss,
 }
 
 /// A change of the schema or the membership, or a row's move, that a tablet took from a node whose
@@ -118,6 +122,8 @@ pub(crate) struct Requirements {
     pub across_scopes: Vec<Arc<(Lane, Head)>>,
     /// Its rows of the schema and the membership, whose signers must have the right.
     pub catalog: Vec<Arc<Item>>,
+    /// Its rows with [warnings](siding_store::LossWarning).
+    pub warnings: Vec<Arc<Item>>,
     /// The nodes that signed its heads, each with a scope that it must be allowed to write in.
     pub writers: BTreeSet<(NodeId, ScopeId)>,
     /// The same for the moves that have to be checked.
@@ -320,6 +326,8 @@ pub(crate) struct Transfer {
     pub is_stranded: bool,
     /// Whether a merge of it has been [called off](super::called_off).
     pub was_called_off: bool,
+    /// Why it was last left out, if that was for writes that its sender has lost. It may lack frames too.
+    pub loss: Option<Blocker>,
     /// Whether it was passed on, and no session had it when its last merge began. No new round would fetch it again.
     pub is_piece_at_rest: bool,
     /// What kept it from being applied at the last attempt. An administrator may have accepted it since.
@@ -372,6 +380,7 @@ impl Transfer {
             is_overtaken: false,
             is_stranded: false,
             was_called_off: false,
+            loss: None,
             is_piece_at_rest: false,
             late_change: None,
             is_resumable: manifest.snapshot_id.is_some(),
@@ -550,6 +559,7 @@ impl Transfer {
         self.memory += (known.dependencies.len() - count_before) * 2 * size_of::<Dependency>();
         known.across_scopes.extend(added.across_scopes);
         known.catalog.extend(added.catalog);
+        known.warnings.extend(added.warnings);
         known.late_moves.extend(added.late_moves);
         known.collected.merge(&added.collected);
         self.memory += added.collected.bytes();
@@ -747,12 +757,15 @@ impl Transfers {
         let may_lack_a_row = transfer.was_called_off && !transfer.is_from_depot;
         !transfer.manifest.is_passed_on()
             && !transfer.is_stranded
+            && transfer.loss != Some(Blocker::MendedLoss)
             && (transfer.peer == peer || !(may_lack_a_row || self.may_never_end(transfer)))
     }
 
     /// Whether `transfer` may wait for something that no other peer's batch would bring.
     pub(crate) fn may_never_end(&self, transfer: &Transfer) -> bool {
-        transfer.visitors_scopes.is_some() || self.waits_for_blobs(transfer)
+        transfer.visitors_scopes.is_some()
+            || transfer.loss.is_some()
+            || self.waits_for_blobs(transfer)
     }
 
     /// The sources of `transfer` that wait for large values.

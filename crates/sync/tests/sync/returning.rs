@@ -259,6 +259,7 @@ fn a_row_that_a_damaged_mate_has_lost_never_shows_its_old_values() {
     }
 }
 
+/// The mate gives no warning of its loss, as one of 0.6.0 does not.
 #[test]
 #[should_panic(expected = "the row shows the value that it left behind")] // Open bug: SYNC-312
 fn nor_does_a_row_that_has_returned_to_an_earlier_scope() {
