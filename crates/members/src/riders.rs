@@ -6,16 +6,19 @@ use std::thread::{self, ThreadId};
 use parking_lot::Mutex;
 use siding_store::WriteSet;
 
-/// The key and value that each thread's changes take along. Other threads change the membership meanwhile, and take nothing.
+/// A key and a value of the store's local key space.
+pub type Record = (Vec<u8>, Vec<u8>);
+
+/// The record that each thread's changes take along. Other threads change the membership meanwhile, and take nothing.
 #[derive(Default)]
-pub struct Riders(Mutex<HashMap<ThreadId, (Vec<u8>, Vec<u8>)>>);
+pub struct Riders(Mutex<HashMap<ThreadId, Record>>);
 
 /// It ends a ride, also if the work panics.
 struct Ride<'a>(&'a Riders);
 
 impl Riders {
     /// Adds `record` to each change that `work` commits on this thread.
-    pub fn during<T>(&self, record: (Vec<u8>, Vec<u8>), work: impl FnOnce() -> T) -> T {
+    pub fn during<T>(&self, record: Record, work: impl FnOnce() -> T) -> T {
         self.0.lock().insert(thread::current().id(), record);
         let _ride = Ride(self);
         work()

@@ -200,7 +200,7 @@ impl Database {
     pub fn take_schema(
         &self,
         interrupt: &Interrupt,
-        record: Option<&(Vec<u8>, Vec<u8>)>,
+        record: Option<&siding_members::Record>,
     ) -> Result<()> {
         self.require_schema_rights()?;
         self.ownership.take(interrupt, record)

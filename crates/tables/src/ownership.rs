@@ -128,7 +128,11 @@ impl Ownership {
     }
 
     /// Makes this node the owner, and checks the schema.
-    pub fn take(&self, interrupt: &Interrupt, record: Option<&(Vec<u8>, Vec<u8>)>) -> Result<()> {
+    pub fn take(
+        &self,
+        interrupt: &Interrupt,
+        record: Option<&siding_members::Record>,
+    ) -> Result<()> {
         let ticket = self.wait_to_enter(PATIENCE_BEFORE_FORCE, interrupt)?;
         if let Err(obstacle) = ticket {
             let reason = &self.explain(obstacle).message;
@@ -145,7 +149,7 @@ impl Ownership {
         &self,
         ticket: Option<Ticket>,
         interrupt: &Interrupt,
-        record: Option<&(Vec<u8>, Vec<u8>)>,
+        record: Option<&siding_members::Record>,
     ) -> Result<()> {
         let lineage = Lineage::of(&self.store).map_err(from_members)?;
         let state = &mut self.between_commits(interrupt)?;

@@ -4,6 +4,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use siding_members::Record;
 use siding_tables::{Snapshot, from_members};
 use siding_values::{Call, Result, Value};
 
@@ -13,9 +14,6 @@ use crate::functions::runner;
 use crate::runner::{Effect, Runner};
 
 pub const COLUMNS: &str = "at timestamptz, node text, login text, action text, detail text";
-
-/// A key and a value of the store's local key space.
-type Record = (Vec<u8>, Vec<u8>);
 
 impl Runner {
     pub fn record_event(&self, action: &str, detail: String) {
