@@ -54,6 +54,8 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Work that passes a half between depots](lane-ties.md)
 - [Urgent transactions](urgent.md)
 - [A hotspot that made resync slower](hotspots.md)
+- [A depot's death that doubled the time](failover.md)
+- [Handing a scope over for the cost of the difference](handing-over.md)
 - [The transfer format](transfer-format.md)
 - [A small edit of a large value](edited-large-values.md)
 - [Staging a transfer, and resuming it at the byte](resuming.md)

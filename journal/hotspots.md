@@ -27,3 +27,11 @@ The depot's steps are larger, so a week is encoded twice in all. To give the dep
 | Both changes | 0 | 13.7 | 20.0 | 21.5 | 46.0 |
 
 The bytes and the depot's CPU are the first change's, since the second touches neither. The tablets' CPU has both.
+
+## A mate's first step spoilt a whole week
+
+The second run's depot still sent one week from its store to all four tablets of the other crew, after its last merge. A hotspot comes up a second before the depot answers, so one tablet had merged a mate's first step by then, and offered it too.
+The mate's own backlog was trimmed by that promise, and so none of it was ready until the other's week had come, 17 s later. And the step with both tablets' rows was refused as a relay.
+
+- A tablet's offer is no longer trimmed by a mate's promise of under an eighth of a span. Those rows cross twice.
+- A relay may have several tablets' rows, unless it moves rows between scopes. It may also be partly applied, unless it has large values. It is [shortened](failover.md) to what each peer lacks.

@@ -54,3 +54,10 @@ Three runs at a scale of 0.3 then gave 2.7, 4.0 and 0.3 s up. Whole weeks have n
 - **Receipts tell the link's rate.** A busy receiver sends them late, so a good link was given many small steps, which made the receiver busier. The transport's own rate now decides whether a link is good.
 - **A promise is kept once its last batch has been sent.** That batch can be broken off at the receiver, and the next promise was then refused as malformed. One seed in some hundreds found it.
 - **Resuming is free.** After the broken step, the lanes that are left are compared and promised again. With 200 lanes of a few rows each that was 10% more bytes.
+
+## Steps that were mostly waste
+
+A week of edits to 500 forms took 15 times the bytes of the result, since each step carried every form again (STRESS-8). A step now doubles until what it has of replaced values is less than what is still live there (`session/waste.rs`).
+So a backlog sends at most about twice what is left, and shows later where an earlier moment would cost more than that.
+
+A share of the step's positions would not do as the measure. A long step of such edits has 500 replaced forms among 5,000 positions, and nothing else. The stored counts of live items settle it for an ordinary week, with nothing read.

@@ -13,7 +13,8 @@ use crate::proto::codec::{seal, unseal};
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Bookmark {
-    pub peer: NodeId,
+    /// The peer, and its [run](crate::Session::set_peers_run). In a later one it may have been restored or salvaged.
+    pub peer: (NodeId, u64),
     /// Of all that is being handed over. If that changes, the hand-over starts again.
     pub items: Fingerprint,
     /// The peer has every item before this.

@@ -84,7 +84,7 @@ impl HandOver {
         snapshot: &Snapshot,
         sent: &ScopeSet,
         reads: &ScopeSet,
-        (peer, level): (NodeId, Level),
+        (peer, level): ((NodeId, u64), Level),
         earlier: Option<Bookmark>,
     ) -> Result<Option<Self>> {
         if is_within(snapshot.holdings(), reads) {

@@ -166,6 +166,7 @@ pub(crate) struct RoundSetting {
     pub peer: NodeId,
     pub permissions: Permissions,
     pub level: Level,
+    pub peers_run: u64,
     /// The enabled features that the peer is too old for. With any, it is sent nothing.
     pub withheld_for: Vec<Feature>,
     pub follows: bool,
@@ -533,7 +534,7 @@ impl Round {
                     &opening.compared,
                     &opening.peer_applies,
                     &permissions.keep,
-                    (*peer, self.setting.level),
+                    ((*peer, self.setting.peers_run), self.setting.level),
                     replica.bookmark.get(),
                 )?;
             }

@@ -12,7 +12,7 @@ const DEPOTS: [usize; 2] = [0, 1];
 const AUTHOR: usize = 2;
 const TABLET: usize = 3;
 const ROWS: u64 = 2000;
-const OWN_ROWS: u64 = 100;
+const OWN_ROWS: u64 = 600;
 
 /// Both depots have the author's rows as a relay, and have merged them or not. The tablet has half of them from the first.
 struct Site {
@@ -27,8 +27,7 @@ impl Site {
         if is_first_level {
             fleet.run_first_level();
         }
-        let slow = if is_merged { &[][..] } else { &DEPOTS };
-        let settle = |fleet: &mut Fleet| settle_without(fleet, slow, |task| !task.is_small());
+        let settle = |fleet: &mut Fleet| settle_without(fleet, &DEPOTS, |task| !task.is_small());
         fleet.connect(1, 0);
         fleet.insert(TABLET, "a", OWN_ROWS as usize);
         let links = DEPOTS.map(|depot| fleet.connect(TABLET, depot));
@@ -39,17 +38,17 @@ impl Site {
         fleet.insert(AUTHOR, "a", ROWS as usize);
         fleet.connect(AUTHOR, 0);
         merging.extend(settle(&mut fleet));
+        while is_merged && let Some(task) = merging.pop() {
+            task.run().unwrap();
+            merging.extend(settle(&mut fleet));
+        }
 
         let (now, dying) = (fleet.now, fleet.link(links[0]));
         dying.is_silent = false;
         while dying.ends[0].session.status().rows_received < ROWS / 2 {
             let steps =
                 Step::SYNC.map(|step| [0, 1].map(|end| dying.step(end, step, now).unwrap()));
-            assert!(
-                steps.as_flattened().contains(&true),
-                "{:?}",
-                dying.ends.each_ref().map(|it| it.session.status())
-            );
+            assert!(steps.as_flattened().contains(&true));
         }
         dying.is_silent = true;
         fleet.link(links[1]).is_silent = false;

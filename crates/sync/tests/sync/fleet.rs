@@ -123,6 +123,7 @@ pub struct Node {
     pub clerk: Arc<Coordinator>,
     pub replica: Arc<Replica>,
     pool: Arc<Pool>,
+    run: u64,
     pub membership: Arc<Membership>,
     pub store: Arc<Store>,
 }
@@ -317,6 +318,7 @@ impl Fleet {
             node,
             Node {
                 publications: Vec::new(),
+                run: self.serial,
                 clerk: Coordinator::new(replica.clone()),
                 pool: Pool::new((chunk_positions as usize / 2).max(32)),
                 replica,
@@ -450,7 +452,10 @@ impl Fleet {
             end(listener, dialler, Role::Listener),
         ];
         let level = self.level(dialler).min(self.level(listener));
-        ends.iter().for_each(|end| end.session.agree_on(level));
+        for (end, peer) in ends.iter().zip([listener, dialler]) {
+            end.session.agree_on(level);
+            end.session.set_peers_run(self.nodes[&peer].run);
+        }
         if self.pools_links {
             for (end, peer) in ends.iter_mut().zip([listener, dialler]) {
                 let Node {

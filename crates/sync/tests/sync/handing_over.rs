@@ -61,8 +61,8 @@ fn every_lost_row_comes_back_however_the_changes_lie() {
     }
 }
 
-#[test]
-fn a_hand_over_goes_on_after_a_restart() {
+/// The tablet has restarted when most of its rows had been handed over.
+fn broken_off() -> (Fleet, Vec<RowKey>) {
     let (mut fleet, keys) = reassigned(40_000);
     fleet.update(
         0,
@@ -76,6 +76,21 @@ fn a_hand_over_goes_on_after_a_restart() {
     (0..2).for_each(|_| _ = fleet.flight().unwrap());
     fleet.restart(1);
     assert_eq!((fleet.rows(0), fleet.rows(1)), (39_999, 40_000));
+    (fleet, keys)
+}
+
+#[test]
+fn a_hand_over_begins_again_if_the_depot_has_restarted_and_so_may_have_lost_rows() {
+    let (mut fleet, keys) = broken_off();
+    fleet.store(0).lose_rows([keys[1]].into()).unwrap();
+    fleet.restart(0);
+    hand_over(&mut fleet);
+    assert_eq!((fleet.rows(0), fleet.rows(1)), (40_000, 0));
+}
+
+#[test]
+fn a_hand_over_goes_on_after_the_tablet_has_restarted() {
+    let (mut fleet, _) = broken_off();
     assert!(hand_over(&mut fleet).0 < 10_000);
     assert_eq!((fleet.rows(0), fleet.rows(1)), (40_000, 0));
     assert!(fleet.staging_files(1).is_empty());
