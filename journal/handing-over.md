@@ -16,3 +16,12 @@ The depot cannot tell an item that it has overwritten from one that it has lost.
 It is a message of level 1. A depot of 0.6.0 is still sent whole blocks.
 
 **The bookmark** is now a file. It counts only for the same run of the depot, which may have been restored or salvaged by its next. The one in memory had overlooked that.
+
+## Result
+
+With a million rows of which 1% had changed, over `poor`, the tablet sent 10,319 rows and 1.04 MB, and took 9.5 s of CPU. The study of 0.5.0 had 925,698 rows, 17.3 MB and 33 s. It is one run on a busy machine, and the counts of rows were right afterwards.
+
+## A drop that waited for ever
+
+Seed 18 of `two_releases` took a new path with [the changes for failover](failover.md), and a full depot that had been made a tablet never dropped a scope. A mate's batch with rows there was waiting for the large values of the batch before it.
+Another depot's held batch had the same rows, so it counted as one that could be passed on, and had to be. But only batches that are held back were ever offered. Now such a one is too.

@@ -332,7 +332,9 @@ impl Passer {
         receiver: &Receiver,
     ) -> Result<Option<Body>> {
         let (view, mut heads) = (self.replica.view(), Vec::new());
-        for transfer in view.transfers.iter().filter(|it| it.is_held_work()) {
+        // A scope is not dropped until a depot has each stranded batch that could be passed on.
+        let is_stranded = |it: &Transfer| it.waits_for_others_blobs() && !it.lies_within(keep);
+        for transfer in (view.transfers.iter()).filter(|it| it.is_held_work() || is_stranded(it)) {
             let needs_receipt = !transfer.lies_within(keep) && self.is_depot(self.peer);
             if !needs_receipt && !self.leads_on(transfer) {
                 continue;
@@ -402,7 +404,7 @@ fn choose<'a>(
     (scopes, may_narrow): (&ScopeSet, bool),
 ) -> Result<Vec<&'a Transfer>> {
     let is_wanted = |transfer: &Transfer| {
-        let is_stuck = transfer.is_held_back() || transfer.is_interrupted();
+        let is_stuck = transfer.is_held_back() || transfer.is_interrupted() || transfer.waits_for_others_blobs();
         let has_some = |want: &Span| {
             brings(transfer, want.lane, want.from, want.to) || completes(transfer, want)
         };

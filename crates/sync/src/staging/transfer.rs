@@ -496,6 +496,12 @@ impl Transfer {
         }
     }
 
+    /// Whether it has all of its own large values, and waits only for those of a batch before it. They may never come, and another
+    /// peer may have brought that batch's rows without them.
+    pub(crate) fn waits_for_others_blobs(&self) -> bool {
+        matches!(self.state, TransferState::Blocked(Blocker::Blobs)) && !self.lacks_blobs()
+    }
+
     /// Whether it is a batch of commits that is held back. Its sender may be lost by now, and this the only copy.
     pub(crate) fn is_held_work(&self) -> bool {
         self.is_held_back() && (self.manifest.is_numbered() || self.manifest.is_passed_on())
