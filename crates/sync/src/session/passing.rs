@@ -404,7 +404,9 @@ fn choose<'a>(
     (scopes, may_narrow): (&ScopeSet, bool),
 ) -> Result<Vec<&'a Transfer>> {
     let is_wanted = |transfer: &Transfer| {
-        let is_stuck = transfer.is_held_back() || transfer.is_interrupted() || transfer.waits_for_others_blobs();
+        let is_stuck = transfer.is_held_back()
+            || transfer.is_interrupted()
+            || transfer.waits_for_others_blobs();
         let has_some = |want: &Span| {
             brings(transfer, want.lane, want.from, want.to) || completes(transfer, want)
         };
