@@ -14,7 +14,7 @@ mod ways;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ use crate::apply::merge::Gain;
 use crate::apply::merge::find_refusal;
 use crate::apply::readiness::Group;
 use crate::apply::readiness::Judge;
-use crate::apply::rush::Arrivals;
+use crate::apply::rush::{Arrivals, Load};
 use crate::apply::scheduler::{ApplyTurn, Scheduler, total_size};
 use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure};
@@ -89,6 +89,8 @@ pub struct Replica {
     config: Config,
     is_alone: AtomicBool,
     is_rush: AtomicBool,
+    /// How many large frames it is encoding, if it is a tablet.
+    encodings: AtomicUsize,
     /// Whether a quarter of a portion was ready, when the transfers were last judged.
     has_backlog: AtomicBool,
 }
@@ -170,6 +172,7 @@ impl Replica {
             rows_encoded: AtomicU64::new(0),
             is_alone: AtomicBool::new(false),
             is_rush: AtomicBool::new(false),
+            encodings: AtomicUsize::new(0),
             has_backlog: AtomicBool::new(false),
             store,
             authority,
@@ -226,6 +229,30 @@ impl Replica {
             (self.wake)();
         }
         tracing::debug!(is_rush, "the queue for decoding has changed");
+    }
+
+    /// Runs `encode`, which makes a large frame. A tablet begins no large merge meanwhile.
+    pub(crate) fn ahead_of_merges<T>(&self, encode: impl FnOnce() -> T) -> T {
+        if self.authority.role(&self.store.node()).is_depot() {
+            return encode();
+        }
+        self.encodings.fetch_add(1, Ordering::Relaxed);
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(encode));
+        if self.encodings.fetch_sub(1, Ordering::Relaxed) == 1 {
+            self.inbox.lock().mark_changed();
+            (self.wake)();
+        }
+        outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+
+    fn load(&self) -> Load {
+        if self.encodings.load(Ordering::Relaxed) > 0 {
+            Load::Sending
+        } else if self.is_rush.load(Ordering::Relaxed) {
+            Load::Rush
+        } else {
+            Load::Light
+        }
     }
 
     /// Whether peers' rows are waiting for cores, so that any other work makes them later.
@@ -428,7 +455,7 @@ impl Replica {
         let small_rows = self.store.options().small_rows as u64;
         let scheduler = &mut schedule.scheduler;
         let limits = (small_rows, authority.role(&self.store.node()).is_depot());
-        let arrivals = Arrivals::new(&view.transfers, self.is_rush.load(Ordering::Relaxed), now);
+        let arrivals = Arrivals::new(&view.transfers, self.load(), now);
         let ready = (ready, &arrivals);
         let Some((group, turn)) = scheduler.choose(&judge, ready, &self.config, limits)? else {
             return Ok(None);

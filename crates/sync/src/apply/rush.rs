@@ -8,6 +8,8 @@
 //! merging      | a few |                                               | scope 1 | scope 2 | ...
 //! mates' links  | lead-ins    | the first tablet's week      | the second's      | the third's     | ...
 //! ```
+//!
+//! A tablet's own rows go before all that, since seven mates' links wait for them. It begins no large merge while it encodes any.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -22,19 +24,29 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// About what a good link takes to pass one row on.
 const ROW_TIME: Duration = Duration::from_micros(20);
 
+/// What else the node's cores are wanted for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Load {
+    Light,
+    /// Large frames arrive faster than they can be decoded.
+    Rush,
+    /// It is a tablet, and is encoding a large frame.
+    Sending,
+}
+
 /// The scopes that more is coming for.
 pub(crate) struct Arrivals {
     scopes: BTreeSet<ScopeId>,
-    is_rush: bool,
+    load: Load,
     now: Instant,
 }
 
 impl Arrivals {
-    pub(crate) fn new(transfers: &Transfers, is_rush: bool, now: Instant) -> Self {
+    pub(crate) fn new(transfers: &Transfers, load: Load, now: Instant) -> Self {
         let arriving = transfers.iter().filter(|it| is_arriving(it));
         Self {
             scopes: arriving.map(main_scope).collect(),
-            is_rush,
+            load,
             now,
         }
     }
@@ -43,12 +55,13 @@ impl Arrivals {
         self.scopes.contains(&scope)
     }
 
-    /// Leaves out of `ready` what is to wait for the rest of its scope.
+    /// Leaves out of `ready` what is to wait for the rest of its scope, or for this node's own rows.
     pub(crate) fn put_off(&self, ready: &mut Vec<&Transfer>) {
-        if !self.is_rush {
-            return;
-        }
-        let mut scopes = self.scopes.clone();
+        let mut scopes = match self.load {
+            Load::Light => return,
+            Load::Rush => self.scopes.clone(),
+            Load::Sending => ready.iter().map(|it| main_scope(it)).collect(),
+        };
         for transfer in ready.iter() {
             if self.now > transfer.timing.began + PATIENCE {
                 scopes.remove(&main_scope(transfer));

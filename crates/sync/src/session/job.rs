@@ -72,7 +72,8 @@ impl Job {
     pub fn run(self) -> Result<(Bytes, Option<Job>)> {
         let (frame, rest) = match self.work {
             Work::Heading(frame) => (frame, None),
-            Work::Rows(plan) => first_of(plan.encode()?),
+            Work::Rows(plan) if plan.is_small() => first_of(plan.encode()?),
+            Work::Rows(plan) => first_of(plan.replica().ahead_of_merges(|| plan.encode())?),
             Work::Made(frames, rest) => first_of((frames, rest)),
             Work::Early(search, source) => first_of(search.run(*source)?.encode()?),
             Work::Pass(passing) => passing
