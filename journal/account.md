@@ -199,7 +199,7 @@ The brief asks for it, or PostgreSQL does it too. For the promises this is one m
 | CHECK-2 | check | The check of work that passes a half was narrowed | Both narrowings are undone. 9 of 3,000 seeds then fail by a needless wait: `a_row_that_was_shared_long_ago_holds_nobody_back` (SYNC-500) |
 | B4, C20 | weaker | Moves hold batches, and fail regional reads | As LEFT-17 |
 | B8 | weaker | Some commits wait for a merge | As STRESS-3. The waits of large commits and DDL have no expected failure |
-| LEFT-4 | loss | Two losses were never listed | Fixed only where the two first meet: [first-meetings](first-meetings.md) |
+| LEFT-4 | loss | Two losses were never listed | Fixed, but for a value that a change of type has converted: [first-meetings](first-meetings.md) |
 | SYNC-312 | wrong answer | A full depot, or a fleet with 0.6.0, takes what is left of a salvaged node's transaction | `--case SYNC-312`, and `nor_does_a_row_that_has_returned_to_an_earlier_scope` |
 | LIMIT-13 | limit | A transaction can show before what it read | `a_transaction_comes_after_what_it_read_in_another_scope` |
 | O6, O17 | default | Work can show before what it read | As LIMIT-13 |

@@ -24,13 +24,20 @@ Other merges only look at each update's cells once more, and each round copies t
 
 **It errs towards an entry.** A value is listed although a third node had replaced it, if the two that meet do not have that write yet.
 
-**What is left.** The sender's heads are known only for a first batch, and only until a restart. If another batch beats the old value, and no copy of that ever reaches a node that has the winner, it is not listed.
-`value_that_0_3_0_wrote_is_listed_if_a_later_batch_beats_it_before_it_could_be_sent` is the expected failure. To close it, a node would keep on disk what each peer has acknowledged, and list whenever in doubt.
-By reading, these are missed too: a write of today's that lands during the judged merge, an old value that a change of type has converted, and a stored one that today's write beats on a node that did not itself come straight from 0.3.0.
+**Every batch has a witness.** At first only a round's first batch had one, so a live or urgent write could beat an old value that was then never sent. Now a sender counts as lacking the update until it is known to cover it,
+by the comparison, its batches or its acknowledgements (`sync/src/staging/peer_heads.rs`). Knowledge that is newer than the batch will do: take the first node that drops the update without an entry. Its sender covered the update, so it had the cell,
+and it had the winner. Either it wrote the winner over the update, or the update arrived there later and was listed.
+
+After a restart a staged batch has no round. We had thought that this needs every peer's acknowledgements on disk. One bit for each peer is enough, that it has had all of the old updates. Without that bit, all that it beats is listed.
+The lanes that may have old updates are now also recorded when a folder leaves 0.4.0 to 0.6.0, and when such updates arrive. So after any upgrade, merges from a peer that lacks earlier work read their rows twice until it has caught up.
+
+**What is left.** A change of type replaces the update by a converted cell at another dot, and nothing says which dot it had. To judge by the new one would list every value that an offline tablet replaces on purpose.
+`value_that_0_3_0_wrote_is_listed_if_a_change_of_type_has_converted_it` is the expected failure. By reading, a client's write that lands during the judged merge is missed too.
 
 **A second design, which was taken out** (4177cbd3). Each node gave every old update an edit as soon as it had it, numbered by its dot, and a node that had already replaced the value wrote the mark.
 That deleted all of sync's part here, passed its random fleet on 9 seeds, and left only a scope that is being handed over. But it lost a value that 0.6.0 lists: in `odd_fleet_of_0_1_0`, east's update of visit 29
 races with west's delete, and no `update_delete` entry is left, in either order of arrival. The cause was not traced. The rule that erases an edit's copies (`gc/leftovers.rs`) is a guess.
-This first design can only add an entry, so it stays until that is understood.
+It also listed values falsely in four cases of fleets that never ran 0.3.0. Neither fault has been traced by a run. By reading, the second needs a table to pass for one of 0.3.0, and a value with a new row id for an update.
+The first design can only add an entry, and sends nothing again, so it was extended instead.
 
 **Tests.** `cases_upgrades_first_meetings.py` needs the binary of 0.3.0. Its random fleet compares the list with what each node had seen.

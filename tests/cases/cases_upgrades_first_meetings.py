@@ -87,17 +87,11 @@ def value_that_0_3_0_wrote_is_listed_if_it_is_beaten_before_it_could_be_sent(f):
     expect_everywhere(f, "sound", [("cracked", "depot")])
 
 
-@by_hand(NEEDS_0_3)
-@expected_failure
-@case("loss", "LEFT-4")
-def value_that_0_3_0_wrote_is_listed_if_a_later_batch_beats_it_before_it_could_be_sent(f):
-    """The same, but the winner is written while the backlog is on its way. Only a round's first batch tells what its sender lacks."""
-    depot, tablet = update_behind_a_backlog(f)
-    upgrade(f)
+def beat_by_a_later_batch(f, depot, tablet, statement=RIVALS[1][0], lost="cracked"):
     tablet.rows("INSERT INTO ballast VALUES ('first')")
     tablet.heal(Profile(0.2, 20, 0))
     f.require(until(lambda: depot.rows("SELECT FROM ballast WHERE filler = 'first'"), 60), "set-up: the first batch did not come")
-    tablet.run(RIVALS[1])
+    tablet.rows(statement)
     f.require(until(lambda: depot.one("SELECT note FROM defects") == "sound", 60), "set-up: the winner did not come")
     tablet.kill()
     # Or a resumed batch or a step would bring the old value after all. With a new scope, the backlog goes in one piece.
@@ -105,7 +99,77 @@ def value_that_0_3_0_wrote_is_listed_if_a_later_batch_beats_it_before_it_could_b
     depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '2'])")
     tablet.heal(Profile(1000, 1, 0))
     tablet.start()
-    expect_everywhere(f, "sound", [("cracked", "depot")])
+    expect_everywhere(f, "sound", [(lost, "depot")])
+
+
+@by_hand(NEEDS_0_3)
+@case("loss", "LEFT-4")
+def value_that_0_3_0_wrote_is_listed_if_a_later_batch_beats_it_before_it_could_be_sent(f):
+    """The same, but the winner is written while the backlog is on its way."""
+    depot, tablet = update_behind_a_backlog(f)
+    upgrade(f)
+    beat_by_a_later_batch(f, depot, tablet)
+
+
+@by_hand(NEEDS_0_3)
+@case("loss", "LEFT-4")
+def value_that_0_3_0_wrote_is_listed_if_an_urgent_transaction_beats_it(f):
+    depot, tablet = update_behind_a_backlog(f)
+    upgrade(f)
+    beat_by_a_later_batch(f, depot, tablet, f"BEGIN; SET LOCAL siding.priority = 'urgent'; {RIVALS[1][0]}; COMMIT")
+
+
+@by_hand(NEEDS_0_3)
+@case("loss", "LEFT-4")
+def value_that_0_3_0_wrote_is_listed_on_a_depot_that_has_since_run_the_previous_release(f):
+    depot, tablet = update_behind_a_backlog(f)
+    depot.stop()
+    depot.is_previous = True
+    depot.start()
+    depot.is_previous = False
+    upgrade(f)
+    beat_by_a_later_batch(f, depot, tablet)
+
+
+@by_hand(NEEDS_0_3)
+@expected_failure
+@case("loss", "LEFT-4")
+def value_that_0_3_0_wrote_is_listed_if_a_change_of_type_has_converted_it(f):
+    depot, tablet = update_behind_a_backlog(f)
+    upgrade(f)
+    depot.rows("ALTER TABLE defects ALTER note TYPE varchar(20) USING replace(note, 'cracked', 'broken')")
+    beat_by_a_later_batch(f, depot, tablet, lost="broken")
+
+
+@by_hand(NEEDS_0_3)
+@case("held", "LEFT-4")
+def values_of_0_3_0_that_are_replaced_on_purpose_are_not_listed(f):
+    """They reach the tablets only after the upgrade. Each node then replaces some, live, urgently and across kills."""
+    depot = old_depot(f)
+    depot.run(["CREATE TABLE defects (id int PRIMARY KEY, note text)", "INSERT INTO defects SELECT generate_series(0, 29999), 'new'"])
+    tablets = [old_node(f, f"tablet-{n}", [depot], (1,)) for n in range(2)]
+    f.settle()
+    for tablet in tablets:
+        tablet.cut()
+    depot.rows("UPDATE defects SET note = 'old' WHERE id % 2 = 0")
+    tablets[0].rows("UPDATE defects SET note = 'old' WHERE id % 2 = 1")
+    upgrade(f)
+    for tablet in tablets:
+        tablet.heal()
+    f.settle()
+    f.add("newcomer", [depot], (1,))
+    for number, node in enumerate(f.nodes):
+        first = number * 7000
+        node.rows(f"UPDATE defects SET note = 'live' WHERE id IN ({first}, {first + 1})")
+        node.rows(f"BEGIN; SET LOCAL siding.priority = 'urgent'; UPDATE defects SET note = 'urgent' WHERE id IN ({first + 2}, {first + 3}); COMMIT")
+        node.rows(f"UPDATE defects SET note = 'many' WHERE id BETWEEN {first + 4} AND {first + 6000}")
+        for victim in f.nodes:
+            victim.kill()
+        for victim in f.nodes:
+            victim.start(wait=False)
+        f.settle()
+    for node in f.nodes:
+        f.expect(not (found := node.rows(LOST)), f"listed-rightly: {node.name} has {len(found)}, such as {found[:1]}")
 
 
 @by_hand(NEEDS_0_3)

@@ -34,7 +34,7 @@ pub type Locals = BTreeMap<Vec<u8>, Vec<u8>>;
 /// The local record that asks the layer above to write what earlier releases left out of the rows.
 pub const ROWS_TO_MEND: &[u8] = b"rows to mend";
 
-/// The local record of how far each lane had come when the folder left 0.3.0 or an earlier release, whose updates have no edits.
+/// The local record of how far the lanes go that may have updates of 0.3.0 or an earlier release, which have no edits.
 pub(crate) const UNMARKED_HEADS: &[u8] = b"store/unmarked heads";
 
 /// The node whose local records are upgraded.
@@ -97,11 +97,14 @@ impl Format {
             format_4::upgrade_locals(locals, owner)?;
         }
         if self <= Self::Seven {
-            format_7::upgrade_locals(locals, owner)?;
+            format_7::upgrade_locals(locals)?;
         }
         if self <= Self::Nine {
             locals.insert(ROWS_TO_MEND.to_vec(), Vec::new());
             format_9::upgrade_locals(locals);
+        }
+        if self <= Self::Ten {
+            note_unmarked_heads(locals, owner.heads);
         }
         Ok(())
     }
@@ -111,6 +114,16 @@ impl Format {
         let (sequence, head) =
             postcard::take_from_bytes(value).map_err(|_| Error::damaged("a head"))?;
         Ok(encode_head(sequence, &self.decode_head(head)?))
+    }
+}
+
+/// No head of 0.3.0 or an earlier release says from where it is traceable. Many later ones do not either.
+fn note_unmarked_heads(locals: &mut Locals, heads: &VersionVector) {
+    let old = (heads.iter()).filter(|(_, head)| head.traceable_from.is_none() && !head.is_record());
+    let positions = BTreeMap::from_iter(old.map(|(lane, head)| (lane, head.position)));
+    if !positions.is_empty() {
+        let record = postcard::to_stdvec(&positions).expect("positions serialise");
+        locals.insert(UNMARKED_HEADS.to_vec(), record);
     }
 }
 

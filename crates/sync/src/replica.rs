@@ -50,6 +50,7 @@ use crate::replica::shelf::Shelf;
 use crate::replica::task::{ApplyTask, Work};
 use crate::replica::wants::Wants;
 use crate::staging::inbox::SharedInbox;
+use crate::staging::peer_heads::LatestHeads;
 use crate::staging::recovery::recover_inbox;
 use crate::staging::refusal::Refusal;
 use crate::staging::retained::Retention;
@@ -75,6 +76,7 @@ pub struct Replica {
     pub(crate) offer_slots: OfferSlots,
     pub(crate) strides: Strides,
     pub(crate) wants: Wants,
+    pub(crate) latest_heads: LatestHeads,
     pub(crate) receipts: Receipts,
     pub(crate) reassignment: Reassignment,
     pub(crate) reissuers: Arc<Reissuers>,
@@ -162,6 +164,7 @@ impl Replica {
             offer_slots: OfferSlots::default(),
             strides: Strides::default(),
             wants: Wants::default(),
+            latest_heads: LatestHeads::default(),
             receipts: Receipts::default(),
             reassignment: Reassignment::new(&store),
             reissuers: Arc::default(),

@@ -8,7 +8,6 @@
 pub(crate) mod called_off;
 mod earlier_protocols;
 pub(crate) mod files;
-pub(crate) mod first_batch;
 pub(crate) mod footing;
 pub(crate) mod head_allowance;
 mod held;
@@ -16,6 +15,7 @@ pub(crate) mod inbox;
 pub(crate) mod late_edits;
 pub(crate) mod moves;
 pub(crate) mod payload;
+pub(crate) mod peer_heads;
 pub(crate) mod recovery;
 pub(crate) mod refusal;
 pub(crate) mod retained;

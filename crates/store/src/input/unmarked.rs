@@ -6,24 +6,39 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use siding_crdt::{Cell, ColumnId, ScopeSet, Seq, TableId};
+use siding_crdt::{Cell, ColumnId, Dependency, NodeId, ScopeSet, Seq, TableId};
 
 use crate::keys::Lane;
 
-/// What a comparison of heads has found out about a peer.
+/// What a comparison of heads has found out about a peer, and its acknowledgements since.
+#[derive(Clone)]
 pub struct ComparedHeads {
-    /// That of this node's snapshot.
+    /// That of a snapshot of this node's.
     pub sequence: u64,
     pub scopes: ScopeSet,
-    /// The peer's positions where it was behind.
+    /// The peer's positions where it was behind that.
     pub behind: BTreeMap<Lane, Seq>,
 }
 
-/// A snapshot of a peer, from which the first batch of a round was made. Its heads show which of this node's writes it lacked.
+/// The sender of one batch. Its heads show which of this node's writes it lacks.
 pub struct Witness {
-    pub compared: Arc<ComparedHeads>,
-    /// Its positions where it was ahead.
+    pub sender: NodeId,
+    /// `None` if the two have not compared heads since this node started.
+    pub compared: Option<Arc<ComparedHeads>>,
+    /// How far it is known to have come since.
     pub ahead: Arc<BTreeMap<Lane, Seq>>,
+    /// The heads of the batch.
+    pub sent: Vec<Dependency>,
+}
+
+impl Witness {
+    /// How far `ahead` and `sent` have the lane.
+    pub(crate) fn has_shown(&self, lane: Lane) -> Option<Seq> {
+        let sent = self.sent.iter().filter(|it| it.lane() == lane);
+        sent.map(|it| it.position)
+            .max()
+            .max(self.ahead.get(&lane).copied())
+    }
 }
 
 /// Whether a cell that is not an insert's is such an update, if its column's updates have edits today.

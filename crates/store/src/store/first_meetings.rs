@@ -4,22 +4,24 @@
 //! a write covers all that its writer had seen. So if some state has the greater write and does not cover the update, the update is lost.
 //! That state is this node's own if the update is arriving, and the sender's if the greater write is.
 //!
+//! A sender counts as lacking the update until it is known to cover it. If it does, it has had both writes, and has judged them itself.
+//!
 //! The node then commits the update again with an edit, just before the merge. From there on it is a lost update like any other, and
 //! the merge rule is what it was. Nodes that do so for one update write the same cell.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::OnceLock;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use siding_crdt::{
-    Cell, ColumnId, Document, Edit, Role, RowKey, ScopeId, ScopeSet, ScopeTag, Seq, TableId,
-    VersionVector,
+    Cell, ColumnId, Document, Edit, NodeId, Role, RowKey, ScopeId, ScopeSet, ScopeTag, Seq, TableId,
 };
 use siding_disk::{Error, Result};
 
 use crate::input::batch::Publication;
 use crate::input::changes::{Changes, Chunk};
-use crate::input::unmarked::{Witness, is_unmarked};
+use crate::input::unmarked::{ComparedHeads, Witness, is_unmarked};
 use crate::keys::Lane;
 use crate::read::snapshot::Snapshot;
 use crate::sort::run::Merge;
@@ -31,6 +33,11 @@ const FIRST_NUMBER: u32 = 1 << 28;
 /// They go by their time, in seconds since 2020, so that an author's later one ends its earlier.
 const YEAR_2020: u64 = 1_577_836_800;
 
+type Positions = BTreeMap<Lane, Seq>;
+
+/// With a peer's id, the local key that says that it has been found to have all of the [`UNMARKED_HEADS`].
+const HAS_CAUGHT_UP: &[u8] = b"store/has unmarked heads/";
+
 /// For each lane, this run's merges that have brought unmarked updates: the sequence after each, and the position before it.
 type Arrivals = BTreeMap<Lane, Vec<(u64, Seq)>>;
 
@@ -38,12 +45,15 @@ type Arrivals = BTreeMap<Lane, Vec<(u64, Seq)>>;
 pub(crate) struct FirstMeetings {
     /// It is held throughout a merge that is judged, or two such merges would miss each other's writes.
     arrivals: Mutex<Arrivals>,
-    /// See [`UNMARKED_HEADS`].
-    heads_at_upgrade: OnceLock<BTreeMap<Lane, Seq>>,
+    /// The greatest sequence there.
+    last_arrival: AtomicU64,
+    /// See [`UNMARKED_HEADS`]. It is read when it is first needed.
+    unmarked_heads: Mutex<Option<Arc<Positions>>>,
 }
 
 /// A merge that has been judged, and has yet to be written.
 pub(super) struct Meeting<'a> {
+    meetings: &'a FirstMeetings,
     arrivals: MutexGuard<'a, Arrivals>,
     /// The lanes in which it brings unmarked updates, and how far they were covered before.
     lanes: Vec<(Lane, Seq)>,
@@ -58,12 +68,19 @@ impl FirstMeetings {
     ) -> Result<Option<Meeting<'_>>> {
         let now = store.snapshot();
         let mut lanes = BTreeSet::new();
+        // A first copy brings the schema too, and meets nothing.
+        let mut gained = BTreeSet::new();
         for &(lane, table, column) in publication.batches.iter().flat_map(|it| &it.unmarked.0) {
+            if !now.holdings().contains(lane.0) || now.row_count(table) == 0 {
+                gained.insert(lane);
+            }
             if now.holdings().contains(lane.0) && now.schema().keeps_losing_updates(table, column) {
                 lanes.insert(lane);
             }
         }
-        if lanes.is_empty() && !self.has_old_writes_unknown_to(&publication.witnesses, &now)? {
+        self.raise_unmarked_heads(&(&lanes | &gained), publication, &now)?;
+        let is_any_behind = self.review_witnesses(publication, &now)?;
+        if lanes.is_empty() && !is_any_behind {
             return Ok(None);
         }
         let arrivals = self.arrivals.lock();
@@ -72,36 +89,94 @@ impl FirstMeetings {
         let judge = Judge {
             shown: now.shown_scopes(),
             now: &now,
-            arriving: &publication.heads,
             witnesses: &publication.witnesses,
             arrivals: &arrivals,
         };
         judge.keep_losers(store, updates)?;
         let lanes = lanes.into_iter().map(|it| Ok((it, position(&now, it)?)));
         let lanes = lanes.collect::<Result<_>>()?;
-        Ok(Some(Meeting { arrivals, lanes }))
+        Ok(Some(Meeting {
+            arrivals,
+            lanes,
+            meetings: self,
+        }))
     }
 
-    /// Whether any of `witnesses` lacks something that this node had under 0.3.0 or earlier. Its newer updates may beat that.
-    fn has_old_writes_unknown_to(&self, witnesses: &[Witness], now: &Snapshot) -> Result<bool> {
-        if witnesses.is_empty() {
-            return Ok(false);
-        }
-        if self.heads_at_upgrade.get().is_none() {
+    fn unmarked_heads(&self, now: &Snapshot) -> Result<Arc<Positions>> {
+        let mut known = self.unmarked_heads.lock();
+        if known.is_none() {
             let stored = now.local(UNMARKED_HEADS)?;
             let heads = stored.and_then(|it| postcard::from_bytes(&it).ok());
-            _ = self.heads_at_upgrade.set(heads.unwrap_or_default());
+            *known = Some(Arc::new(heads.unwrap_or_default()));
         }
-        let old = self.heads_at_upgrade.wait();
-        let mut behind = witnesses.iter().flat_map(|it| &it.compared.behind);
-        Ok(!old.is_empty() && behind.any(|(lane, theirs)| old.get(lane) > Some(theirs)))
+        Ok(known.clone().expect("it has just been read"))
     }
+
+    /// Takes in that `publication` brings unmarked updates in these `lanes`.
+    fn raise_unmarked_heads(
+        &self,
+        lanes: &BTreeSet<Lane>,
+        publication: &mut Publication,
+        now: &Snapshot,
+    ) -> Result<()> {
+        if lanes.is_empty() {
+            return Ok(());
+        }
+        self.unmarked_heads(now)?;
+        let mut known = self.unmarked_heads.lock();
+        let heads = Arc::make_mut(known.get_or_insert_default());
+        for lane in lanes {
+            let arriving = publication.heads.get(lane).map_or(0, |it| it.position);
+            heads.insert(*lane, arriving.max(position(now, *lane)?));
+        }
+        let record = postcard::to_stdvec(&heads).expect("positions serialise");
+        publication.put_local(UNMARKED_HEADS, &record);
+        Ok(())
+    }
+
+    /// Tells whether any sender may lack an unmarked update that this node has. Its newer updates may beat that.
+    fn review_witnesses(&self, publication: &mut Publication, now: &Snapshot) -> Result<bool> {
+        let old = self.unmarked_heads(now)?;
+        if old.is_empty() {
+            return Ok(false);
+        }
+        let (mut is_any_behind, mut caught_up) = (false, Vec::new());
+        for witness in &mut publication.witnesses {
+            let key = caught_up_key(witness.sender);
+            let had_caught_up = now.local(&key)?.is_some();
+            if witness.compared.is_none() && !had_caught_up {
+                witness.compared = Some(Arc::new(ComparedHeads {
+                    sequence: now.sequence(),
+                    scopes: ScopeSet::Everything,
+                    behind: old.keys().map(|lane| (*lane, 0)).collect(),
+                }));
+            }
+            let Some(compared) = &witness.compared else {
+                continue;
+            };
+            let is_behind = compared.sequence < self.last_arrival.load(Ordering::Relaxed)
+                || (compared.behind.iter()).any(|(lane, theirs)| old.get(lane) > Some(theirs));
+            is_any_behind |= is_behind;
+            caught_up.extend((!is_behind && !had_caught_up).then_some(key));
+        }
+        for key in caught_up {
+            publication.put_local(&key, &[]);
+        }
+        Ok(is_any_behind)
+    }
+}
+
+fn caught_up_key(peer: NodeId) -> Vec<u8> {
+    [HAS_CAUGHT_UP, &peer.0].concat()
 }
 
 impl Meeting<'_> {
     /// Takes in that the merge is in the snapshot numbered `sequence`.
     pub(super) fn finish(mut self, sequence: u64) {
         for (lane, before) in self.lanes {
+            self.meetings
+                .last_arrival
+                .store(sequence, Ordering::Relaxed);
             self.arrivals
                 .entry(lane)
                 .or_default()
@@ -137,7 +212,6 @@ fn lane_of(cell: &Cell) -> Lane {
 struct Judge<'a> {
     now: &'a Snapshot,
     shown: ScopeSet,
-    arriving: &'a VersionVector,
     witnesses: &'a [Witness],
     arrivals: &'a Arrivals,
 }
@@ -222,10 +296,7 @@ impl Judge<'_> {
         let (lane, at) = (lane_of(greater), greater.place.position);
         let stored = self.now.head(lane.0, lane.1)?;
         // An urgent transaction goes ahead of what it has replaced.
-        let mut heads = stored.iter().chain(self.arriving.get(&lane));
-        if heads.any(|head| head.reissued_from().is_some()) {
-            return Ok(false);
-        }
+        let stored = stored.filter(|head| head.reissued_from().is_none());
         let lacks_all = |covered: &dyn Fn(Lane) -> Result<Seq>| {
             for form in forms {
                 if form.place.position <= covered(lane_of(form))? {
@@ -241,9 +312,13 @@ impl Judge<'_> {
             return Ok(true);
         }
         for witness in self.witnesses {
-            if witness.ahead.get(&lane) >= Some(&at)
-                && witness.compared.scopes.contains(update.scope)
-                && lacks_all(&|lane| self.position_of(witness, lane))?
+            if let Some(compared) = &witness.compared
+                && compared.scopes.contains(update.scope)
+                && witness.has_shown(lane) >= Some(at)
+                && lacks_all(&|lane| {
+                    let shown = witness.has_shown(lane).unwrap_or(0);
+                    Ok(shown.max(self.position_by(compared, lane)?))
+                })?
             {
                 return Ok(true);
             }
@@ -251,9 +326,9 @@ impl Judge<'_> {
         Ok(false)
     }
 
-    /// How far `witness` covers the unmarked updates of `lane`.
-    fn position_of(&self, Witness { compared, ahead }: &Witness, lane: Lane) -> Result<Seq> {
-        if let Some(theirs) = ahead.get(&lane).or(compared.behind.get(&lane)) {
+    /// How far a peer covers the unmarked updates of `lane`, at the least.
+    fn position_by(&self, compared: &ComparedHeads, lane: Lane) -> Result<Seq> {
+        if let Some(theirs) = compared.behind.get(&lane) {
             return Ok(*theirs);
         }
         // It had what this node had then.

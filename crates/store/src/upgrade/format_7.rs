@@ -1,12 +1,10 @@
 //! From format 7, which 0.3.0 wrote, to format 8. The types here describe old bytes, so they never change.
 
-use std::collections::BTreeMap;
-
 use serde::Deserialize;
 use siding_crdt::{Dependency, Head, Horizon, Origin, ScopeId, Seq, Signature, WriterId};
 use siding_disk::Result;
 
-use crate::upgrade::{Locals, Owner, UNMARKED_HEADS};
+use crate::upgrade::Locals;
 
 /// How the keys begin of the local records that nothing reads any more.
 const OBSOLETE_LOCALS: &[&[u8]] = &[];
@@ -50,10 +48,7 @@ impl From<StoredHead> for Head {
     }
 }
 
-pub(super) fn upgrade_locals(locals: &mut Locals, owner: &Owner) -> Result<()> {
-    let positions = BTreeMap::from_iter(owner.heads.iter().map(|(lane, it)| (lane, it.position)));
-    let record = postcard::to_stdvec(&positions).expect("positions serialise");
-    locals.insert(UNMARKED_HEADS.to_vec(), record);
+pub(super) fn upgrade_locals(locals: &mut Locals) -> Result<()> {
     locals.retain(|key, _| !OBSOLETE_LOCALS.iter().any(|it| key.starts_with(it)));
     Ok(())
 }

@@ -121,8 +121,15 @@ fn apply(
     let clear_cache = || replica.forget_encoded_rows();
     let may_withdraw = transfers.iter().any(|it| it.requirements.may_withdraw);
     // Without an outcome, the batch would be tried again for ever, and `siding.peers` would not say why.
-    let attempt =
-        AssertUnwindSafe(|| merge(store, &*replica.authority, claimed, gained, clear_cache));
+    let attempt = AssertUnwindSafe(|| {
+        merge(
+            store,
+            (&*replica.authority, &replica.latest_heads),
+            claimed,
+            gained,
+            clear_cache,
+        )
+    });
     let attempt = || catch_unwind(attempt).unwrap_or(Err(Error::MergePanicked));
     let merged = if may_withdraw {
         replica.blobs.keep_through_withdrawal(attempt)

@@ -483,11 +483,19 @@ impl Round {
             let owed = owed.into_iter();
             let owed = owed.map(|(point, theirs)| ((point.scope, point.place.writer), theirs));
             let mut owed = BTreeMap::from_iter(owed);
-            self.receiver.first_batch.note_comparison(ComparedHeads {
-                sequence: shared.snapshot.sequence(),
-                scopes: self.scopes.clone(),
-                behind: owed.clone(),
-            });
+            let (latest, peer_heads) = (
+                &self.setting.replica.latest_heads,
+                &self.receiver.peer_heads,
+            );
+            latest.note_comparison(
+                self.setting.peer,
+                peer_heads,
+                ComparedHeads {
+                    sequence: shared.snapshot.sequence(),
+                    scopes: self.scopes.clone(),
+                    behind: owed.clone(),
+                },
+            );
             let mut resumed = VecDeque::new();
             if let Some(resumption) = self.resumption.take() {
                 resumption.correct(&mut owed, &shared.snapshot)?;
@@ -508,6 +516,7 @@ impl Round {
                 owed,
                 resumed,
                 staged,
+                peer_heads: self.receiver.peer_heads.clone(),
             };
             let RoundSetting {
                 replica,

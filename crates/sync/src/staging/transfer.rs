@@ -26,10 +26,10 @@ use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure, Fetch, StagedWrite};
 use crate::error::{Error, Result};
 use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
-use crate::staging::first_batch::FirstBatch;
 use crate::staging::footing::Footing;
 use crate::staging::late_edits::LateEdits;
 use crate::staging::moves::Signers;
+use crate::staging::peer_heads::PeerHeads;
 
 /// A live set has the whole scope searched, so its transfer counts as at least this many rows.
 const LIVE_SET_ROWS: u64 = 1 << 16;
@@ -299,8 +299,8 @@ pub(crate) struct Transfer {
     pub conditions: Arc<[Dependency]>,
     /// For a part of a tablet's backlog, until a restart.
     pub footing: Option<Arc<Footing>>,
-    /// For a part of a round's first batch, until a restart.
-    pub first_batch: Option<Arc<FirstBatch>>,
+    /// Those of its round until a restart, unless it is passed on.
+    pub peer_heads: Option<Arc<PeerHeads>>,
     pub requirements: Arc<Requirements>,
     /// The transfers that bring what was trimmed from it or from the batches before it, and their
     /// own sources.
@@ -367,7 +367,7 @@ impl Transfer {
             after: None,
             conditions: Arc::default(),
             footing: None,
-            first_batch: None,
+            peer_heads: None,
             requirements: Arc::default(),
             sources: Vec::new(),
             is_large: false,
