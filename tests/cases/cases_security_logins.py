@@ -219,11 +219,13 @@ def own_dropped_login_stays_away_from_a_database_that_is_kept(f):
     log_is_lost_after_a_drop(f, is_upgraded=True)
 
 
-@expected_failure
 @case("hole", "ROLES-1")
 def dropped_login_comes_back_in_a_database_that_is_kept(f):
-    """The same for roles of the fleet."""
+    """The same for roles of the fleet. A depot that joins afterwards has the same."""
     log_is_lost_after_a_drop(f, is_upgraded=False)
+    second = f.add("second", [f.nodes[0].start()])
+    f.agree(f.nodes, ["SELECT rolname FROM pg_roles ORDER BY 1"])
+    log_in(second, "hired", "other").close()
 
 
 @case("hole", "SEC-25")

@@ -3,6 +3,7 @@
 //! Each [fact](Fact) belongs to one [`Layer`], by what it mentions. The node's rights are the fleet's with its own laid over them.
 
 mod edition;
+mod fleet_spare;
 mod secrets;
 mod verifier;
 
@@ -116,6 +117,7 @@ impl Known {
 
 impl Logins {
     pub fn open(database: Arc<Database>, network: Arc<Network>) -> Result<Self> {
+        fleet_spare::restate_lost_changes(&database)?;
         let store = database.store();
         let edition = match edition::edition_after_damage(store)? {
             Some(edition) => {
@@ -232,9 +234,28 @@ impl Logins {
         let (own, fleets): (Vec<_>, Vec<_>) = last_statements(changes, &rights)?
             .into_iter()
             .partition(|it| Layer::of(it) == Layer::Node);
+        let changes_roles = fleets
+            .iter()
+            .any(|it| matches!(it.subject, Subject::Role(_)));
         if !fleets.is_empty() {
             transaction.change_rights(self.change_of_fleet(fleets, &rights)?);
         }
+        if changes_roles {
+            fleet_spare::count_change(self.database.store(), transaction)?;
+        }
+        let outcome = self.commit_with_own(transaction, own, end_sessions);
+        if changes_roles {
+            fleet_spare::keep(&self.database);
+        }
+        outcome
+    }
+
+    fn commit_with_own(
+        &self,
+        transaction: &Transaction,
+        own: Vec<Fact>,
+        end_sessions: impl Fn(RoleId),
+    ) -> Result<()> {
         if own.is_empty() {
             return transaction.commit();
         }

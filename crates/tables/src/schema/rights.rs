@@ -22,6 +22,7 @@ use siding_store::{ColumnId, NodeId};
 use super::catalog::Oid;
 pub use acl::{AclItem, Privileges};
 pub use facts::*;
+pub(crate) use stored::rows_of_roles;
 pub use stored::{KeyId, RightsChange};
 
 /// One version of the roles and of what they may do.

@@ -2,18 +2,46 @@
 
 use std::sync::Arc;
 
-use siding_values::Result;
+use siding_store::{Document, RowKey, WriteSet};
+use siding_values::{Error, Result};
 
 use super::Transaction;
 use crate::database::Database;
 use crate::derive::rights_of;
 use crate::errors::from_store;
-use crate::schema::rights::{Rights, RightsChange};
+use crate::schema::rights::{Rights, RightsChange, rows_of_roles};
 
 impl Database {
     /// The fleet's rights, as a snapshot of the store has them.
     pub fn rights_of(snapshot: &siding_store::Snapshot) -> &Arc<Rights> {
         rights_of(snapshot)
+    }
+
+    /// The rows of the fleet's roles, for [`Self::restate_roles`].
+    pub fn rows_of_roles(&self) -> Result<Vec<(RowKey, Vec<u8>)>> {
+        rows_of_roles(&self.store().snapshot()).map_err(from_store)
+    }
+
+    /// Adds to `draft` the cells of those `rows` that the store has lost. They keep their versions, so they beat no later change.
+    pub fn restate_roles(&self, rows: &[(RowKey, Vec<u8>)], draft: &mut WriteSet) -> Result<()> {
+        let now = self.store().snapshot();
+        for (key, bytes) in rows {
+            let kept =
+                Document::decode(bytes).map_err(|_| Error::corrupt("a role cannot be read"))?;
+            let stored = now.document(*key).map_err(from_store)?;
+            let mut lost = kept.into_cells();
+            lost.retain(|cell| {
+                stored
+                    .cell(cell.column)
+                    .is_none_or(|it| it.version < cell.version)
+            });
+            if !lost.is_empty() {
+                draft
+                    .adopt(*key, Document::from_cells(lost))
+                    .map_err(from_store)?;
+            }
+        }
+        Ok(())
     }
 
     /// Commits a change that is promised to no client.

@@ -105,6 +105,23 @@ impl RightsChange {
     }
 }
 
+/// The rows of the fleet's roles and of their secrets, encoded.
+pub(crate) fn rows_of_roles(now: &Snapshot) -> siding_store::Result<Vec<(RowKey, Vec<u8>)>> {
+    let mut rows = Vec::new();
+    for row in [FACTS, VERIFIERS, KEYS]
+        .into_iter()
+        .flat_map(|it| now.rows(it).documents())
+    {
+        let (key, document) = row?;
+        if key.table != FACTS || matches!(subject_of(key.row), Subject::Role(_)) {
+            let mut bytes = Vec::new();
+            document.encode(&mut bytes);
+            rows.push((key, bytes));
+        }
+    }
+    Ok(rows)
+}
+
 /// What the cells of one subject come to.
 fn resolve<'a>(cells: impl Iterator<Item = (ColumnId, &'a [u8])>) -> BTreeMap<Topic, Stated> {
     let mut statements = Vec::new();
