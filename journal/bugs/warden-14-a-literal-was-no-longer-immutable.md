@@ -7,6 +7,7 @@ A folder of 0.6.0 that had both opened and worked, but its dump could not be res
 
 **Cause.** That fix turns the literal into a cast from text, which runs with the statement and is not immutable.
 
-**Fix.** The empty array, which runs no check, is a constant again. Any other such literal is still refused there.
+**Fix.** The empty array, which runs no check, is a constant again. Any other such literal is read when the index or the column is defined, with the rights of the table's owner, and its value is stored.
+To read it without its checks would have run no code at all, but would have taken a value that PostgreSQL refuses.
 
-**Tests.** `index_and_generated_column_may_compare_with_an_array_of_a_checked_domain`.
+**Tests.** `--case WARDEN-14`.

@@ -213,3 +213,30 @@ def index_and_generated_column_may_compare_with_an_array_of_a_checked_domain(f):
                "CREATE DOMAIN tag AS text CHECK (is_short(VALUE))", "CREATE TABLE notes (tags tag[])"])
     for sql in "CREATE INDEX ON notes (tags) WHERE tags <> '{}'", "ALTER TABLE notes ADD is_bare bool GENERATED ALWAYS AS (tags = '{}') STORED":
         f.expect((state := depot.state(sql)) is None, f"taken: {sql} gave {state}")
+
+
+@case("promise", "WARDEN-14")
+def index_and_generated_column_may_have_a_literal_of_a_checked_domain(f):
+    depot, tablet = f.pair(
+        "CREATE FUNCTION is_short(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN length($1) < 5; END'",
+        "CREATE DOMAIN tag AS text CHECK (is_short(VALUE))", "CREATE TYPE pair AS (one tag, other int)",
+        "CREATE TABLE notes (id int, tags tag[], pair pair)")
+    for sql in ["CREATE INDEX ON notes (id) WHERE tags <> '{a}'", "CREATE INDEX ON notes ((pair = '(a,1)'::pair))",
+                "ALTER TABLE notes ADD is_a bool GENERATED ALWAYS AS (tags = '{a}') STORED", "ALTER TABLE notes RENAME tags TO labels"]:
+        f.require((state := depot.state(sql)) is None, f"taken: {sql} gave {state}")
+    f.expect((state := depot.state("CREATE INDEX ON notes (id) WHERE labels <> '{longer}'")) == "23514", f"checked: a bad literal gave {state}")
+    f.sync()
+    tablet.rows("INSERT INTO notes VALUES (1, '{a}', '(a,1)'), (2, '{b}', '(b,1)')")
+    f.sync()
+    f.expect((found := depot.rows("SELECT id, is_a FROM notes ORDER BY id")) == [(1, True), (2, False)], f"merged: {found}")
+    f.expect((found := depot.rows("SELECT id FROM notes WHERE labels <> '{a}' AND id > 0")) == [(2,)], f"indexed: {found}")
+
+
+@case("hole", "WARDEN-14")
+def literal_of_an_index_runs_its_checks_as_the_tables_owner(f):
+    depot = f.add("depot")
+    depot.run([*ANN, *PAY])
+    run_as_ann(depot, [*COPIER, "CREATE DOMAIN own.word AS text CHECK (own.copy())", "CREATE TABLE own.lists (id int, words own.word[])"])
+    for sql in "CREATE INDEX ON own.lists (id) WHERE words <> '{a}'", "ALTER TABLE own.lists ALTER id TYPE bigint":
+        depot.state(sql)
+        f.expect(not (rows := depot.rows("DELETE FROM own.copies RETURNING *")), f"hidden: ann has got {rows} from {sql}")

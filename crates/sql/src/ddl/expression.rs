@@ -332,7 +332,7 @@ impl Runner {
             "column generation expressions",
             assign,
         )?;
-        self.inline(&mut expression.bound);
+        self.prepare_for_merges(&mut expression.bound, table)?;
         check_immutable(&expression, "generation expression is not immutable")?;
         let mut inputs = expression
             .bound

@@ -222,7 +222,7 @@ impl Runner {
             .transpose()?;
         predicate
             .iter_mut()
-            .for_each(|predicate| self.inline(&mut predicate.bound));
+            .try_for_each(|predicate| self.prepare_for_merges(&mut predicate.bound, table))?;
         let message = "functions in index predicate must be marked IMMUTABLE";
         predicate
             .iter()
@@ -291,7 +291,7 @@ impl Runner {
             })?;
             collation = None;
         }
-        self.inline(&mut expression.bound);
+        self.prepare_for_merges(&mut expression.bound, table)?;
         check_immutable(
             &expression,
             "functions in index expression must be marked IMMUTABLE",

@@ -146,6 +146,23 @@ impl Runner {
         self.inline_within(expr, None, &mut Bodies::new());
     }
 
+    /// The same for an index or a generated column of `table` that is being defined. No merge could run the checks
+    /// of a literal's domains either, so those run now, as the table's owner.
+    pub(super) fn prepare_for_merges(&self, expr: &mut Expr, table: &Table) -> Result<()> {
+        self.inline(expr);
+        expr.rewrite(&mut |part| {
+            if !part.is_unread_literal() {
+                return Ok(None);
+            }
+            let read = || self.foreign_if(true, || part.eval(&[], self));
+            let value = match self.rights().stated_owner(table.oid) {
+                Some(owner) => self.confined_to(owner, read),
+                None => read(),
+            };
+            Ok(Some(Expr::constant(value?, part.ty.clone())))
+        })
+    }
+
     /// `allowance` is what is left to the outermost call that this is part of the body of.
     fn inline_within(
         &self,
@@ -355,7 +372,9 @@ impl Runner {
         }
         self.inline(&mut now);
         if !now.any(&mut is_users_call) {
-            return !expression.bound.any(&mut |part| *part == now);
+            // The stored one has such a literal's value, which must not be read again just to compare.
+            let is_comparable = !now.any(&mut Expr::is_unread_literal);
+            return is_comparable && !expression.bound.any(&mut |part| *part == now);
         }
         // A body may name what only its author's `search_path` finds, so a call that stays proves nothing by itself.
         let catalog = self.catalog();

@@ -28,6 +28,15 @@ fn reading_calls_host(ty: &Type) -> bool {
 }
 
 impl Expr {
+    /// Whether it is a literal that [`Self::coerce`] has left to be read when the statement runs.
+    pub fn is_unread_literal(&self) -> bool {
+        let ExprKind::Cast { operand, .. } = &self.kind else {
+            return false;
+        };
+        let is_text = matches!(operand.kind, ExprKind::Constant(_)) && operand.ty.is(&Type::TEXT);
+        is_text && self.ty.as_domain().is_none() && reading_calls_host(&self.ty)
+    }
+
     /// Converts to `ty`, with its modifier and domain checks; 42846 if there is no such cast. See [`can_coerce`].
     pub fn coerce(self, ty: &Type, coercion: Coercion, context: &dyn Context) -> Result<Self> {
         let explicit = coercion == Coercion::Explicit;
