@@ -20,3 +20,11 @@ All are reasoned, and none was built. With a scope for each region and week, a r
 
 The last needs a signed field in heads, and so a level and a feature. Each manifest must say which scopes its snapshot shows, and `tables` must note the scopes that a statement reads.
 Two waits also need a new end: a depot's for a lost author, and that of a tablet whose two scopes come from two regional depots.
+
+## Is a promise broken?
+
+No. The brief promises a consistent local snapshot, and that a peer's transaction shows entirely or not at all. Both hold here: the reader shows whole transactions, and lacks one of them whole.
+[The manual](../../docs/guarantees.md#whole-transactions) promises an order after what a transaction overwrote, and after all that it could have read in the unscoped tables and in the scopes that it wrote. It names this very case as outside that order.
+
+It cannot be ended while 0.6.0 still gets rows. A head is signed, so a node of 0.6.0 can neither check nor pass on one with a new field, and the last option needs a feature. The first three fit today's heads,
+but each has a mate's or a tablet's batch held back for a scope that it only read, which would break what the manual does promise of crews that sync with no depot. So it stays open, with its expected failure.
