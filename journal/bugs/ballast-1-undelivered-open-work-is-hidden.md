@@ -9,3 +9,21 @@
 **Tests.** `--case BALLAST-1`.
 
 **Fix.** A tablet that reaches no depot goes on showing the periods in which it has undelivered work. Once it has delivered that, the row can still be missing until the head office has carried it. [Ageing](../ageing.md) has the reasons.
+
+## What is left
+
+There are three forms, and ageing's promise covers two of them.
+
+| The tablet, while it is away | What is promised | What happens |
+| --- | --- | --- |
+| Reopens a row whose period is then cut off | The row has aged, and "comes back within 60 s of the head office's learning of it". | Just that: `aged_row_that_was_reopened_offline_comes_back_once_the_head_office_has_heard`. |
+| Refers to such a row | The same. | The same. |
+| Inserts an open row, and stays away until its period is cut off, which takes `keep` and a week or more | "A row stays while `unless` holds." This one was never closed, so it has not aged. | **A bug.** The tablet hides the period to take its depot's batch. `work_that_was_opened_offline_stays_while_the_head_office_is_down` is expected to fail. |
+
+Our first form of that case passed: with no other node's work in the period nothing is held back, and the tablet goes on showing it until it is safe.
+
+| option (all only reasoned about) | what is wrong with it |
+| --- | --- |
+| Show the period until a full depot has judged the tablet's work there | An overdue tablet is not sent the period, so it would take nothing of its region while the head office is down. To send it needs a right that the cut-off has ended. |
+| Regional depots carry rows that have aged | The gap is then seconds, whatever the head office does, but it is still there. |
+| The tablet carries its own rows before it hides the period | No gap. But it must tell undelivered rows from those that a mate has closed since, or it brings closed work back to the whole crew. That is lost once it has delivered, so it needs a record of its own. The most promising. |
