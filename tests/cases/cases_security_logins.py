@@ -3,7 +3,7 @@
 import psycopg
 
 import fleet
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_security import APP, attempt, log_in
 
 
