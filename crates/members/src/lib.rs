@@ -71,7 +71,7 @@ pub use placement::{
 };
 pub use restriction::{Restriction, Revocation, ScopeLimit};
 pub use review::Review;
-pub use riders::{Record, Riders};
+pub use riders::{Rider, Riders};
 pub use roster::{Member, Release, Roster, lower};
 pub use siding_crdt::{Feature, Level, Levels};
 pub use slot::SLOTS;

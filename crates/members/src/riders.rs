@@ -7,18 +7,18 @@ use parking_lot::Mutex;
 use siding_store::WriteSet;
 
 /// A key and a value of the store's local key space.
-pub type Record = (Vec<u8>, Vec<u8>);
+pub type Rider = (Vec<u8>, Vec<u8>);
 
 /// The record that each thread's changes take along. Other threads change the membership meanwhile, and take nothing.
 #[derive(Default)]
-pub struct Riders(Mutex<HashMap<ThreadId, Record>>);
+pub struct Riders(Mutex<HashMap<ThreadId, Rider>>);
 
 /// It ends a ride, also if the work panics.
 struct Ride<'a>(&'a Riders);
 
 impl Riders {
     /// Adds `record` to each change that `work` commits on this thread.
-    pub fn during<T>(&self, record: Record, work: impl FnOnce() -> T) -> T {
+    pub fn during<T>(&self, record: Rider, work: impl FnOnce() -> T) -> T {
         self.0.lock().insert(thread::current().id(), record);
         let _ride = Ride(self);
         work()

@@ -200,7 +200,7 @@ impl Database {
     pub fn take_schema(
         &self,
         interrupt: &Interrupt,
-        record: Option<&siding_members::Record>,
+        record: Option<&siding_members::Rider>,
     ) -> Result<()> {
         self.require_schema_rights()?;
         self.ownership.take(interrupt, record)

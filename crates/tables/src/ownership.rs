@@ -131,7 +131,7 @@ impl Ownership {
     pub fn take(
         &self,
         interrupt: &Interrupt,
-        record: Option<&siding_members::Record>,
+        record: Option<&siding_members::Rider>,
     ) -> Result<()> {
         let ticket = self.wait_to_enter(PATIENCE_BEFORE_FORCE, interrupt)?;
         if let Err(obstacle) = ticket {
@@ -149,7 +149,7 @@ impl Ownership {
         &self,
         ticket: Option<Ticket>,
         interrupt: &Interrupt,
-        record: Option<&siding_members::Record>,
+        record: Option<&siding_members::Rider>,
     ) -> Result<()> {
         let lineage = Lineage::of(&self.store).map_err(from_members)?;
         let state = &mut self.between_commits(interrupt)?;

@@ -4,7 +4,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use siding_members::Record;
+use siding_members::Rider;
 use siding_tables::{Snapshot, from_members};
 use siding_values::{Call, Result, Value};
 
@@ -29,7 +29,7 @@ impl Runner {
     pub fn record_lasting_event<T>(
         &self,
         (action, detail): (String, String),
-        change: impl FnOnce(Option<&Record>) -> Result<T>,
+        change: impl FnOnce(Option<&Rider>) -> Result<T>,
     ) -> Result<T> {
         let (network, login) = (&self.engine().network, &self.session.activity.user);
         let Some(event) = network.new_event(login, &action, detail) else {

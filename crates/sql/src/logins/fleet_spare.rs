@@ -7,6 +7,7 @@
 //! spare     | BLAKE3 of the rest: 32 | the count | the rows |
 //! ```
 
+use serde::{Deserialize, Serialize};
 use siding_store::{RowKey, Store};
 use siding_tables::{Database, Transaction, from_store};
 use siding_values::Result;
@@ -14,6 +15,12 @@ use siding_values::Result;
 /// The local key of the count.
 const COUNT: &[u8] = b"sql/fleet-roles";
 const FILE: &str = "roles";
+
+#[derive(Serialize, Deserialize)]
+struct RolesSpare {
+    count: u64,
+    rows: Vec<(RowKey, Vec<u8>)>,
+}
 
 fn count(store: &Store) -> Result<u64> {
     let stored = store.snapshot().local(COUNT).map_err(from_store)?;
@@ -32,13 +39,14 @@ pub fn count_change(store: &Store, transaction: &Transaction) -> Result<()> {
 pub fn keep(database: &Database) {
     let store = database.store();
     if let (Ok(count), Ok(rows)) = (count(store), database.rows_of_roles()) {
-        let content = postcard::to_stdvec(&(count, rows)).expect("rows can be serialised");
+        let content =
+            postcard::to_stdvec(&RolesSpare { count, rows }).expect("rows can be serialised");
         let hash = blake3::hash(&content);
         _ = store.keep_spare(FILE, &[hash.as_bytes(), &content[..]].concat());
     }
 }
 
-fn read(store: &Store) -> Option<(u64, Vec<(RowKey, Vec<u8>)>)> {
+fn read(store: &Store) -> Option<RolesSpare> {
     let spare = store.spare(FILE)?;
     let (hash, content) = spare.split_first_chunk()?;
     postcard::from_bytes(content)
@@ -49,16 +57,16 @@ fn read(store: &Store) -> Option<(u64, Vec<(RowKey, Vec<u8>)>)> {
 /// Commits what the spare has and the database has lost. A database that awaits its salvage is left to a later start.
 pub fn restate_lost_changes(database: &Database) -> Result<()> {
     let store = database.store();
-    let Some((kept_count, rows)) = read(store) else {
+    let Some(spare) = read(store) else {
         return Ok(());
     };
-    if kept_count <= count(store)? || store.needs_salvage() {
+    if spare.count <= count(store)? || store.needs_salvage() {
         return Ok(());
     }
     let mut draft = store.draft(&store.snapshot());
     draft.skip_gate();
-    database.restate_roles(&rows, &mut draft)?;
-    draft.put_local(COUNT, &kept_count.to_be_bytes());
+    database.restate_roles(&spare.rows, &mut draft)?;
+    draft.put_local(COUNT, &spare.count.to_be_bytes());
     match store.commit(draft) {
         // The next start tries again.
         Err(error) if error.is_bad_disk() => Ok(()),
