@@ -14,6 +14,7 @@
 
 #[cfg(test)]
 mod arbitrary;
+pub mod difference;
 pub mod edit;
 pub mod format_2;
 pub mod location;

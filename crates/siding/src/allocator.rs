@@ -18,9 +18,12 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// Without a thread of its own, jemalloc returns freed memory only while it is in use. A tablet that
 /// had just enrolled then kept 23 MB of private memory for good, and with one it is down to 17 MB
 /// within seconds.
+///
+/// An arena reuses only what it has freed itself, and each merge has new threads. With the usual four arenas for each core,
+/// a resync took a third more memory and twice the page faults of one for each four (`journal/merge-flat.md`).
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static ALLOCATOR_OPTIONS: &[u8; 89] =
-    b"background_thread:true,max_background_threads:1,dirty_decay_ms:2000,oversize_threshold:0\0";
+static ALLOCATOR_OPTIONS: &[u8; 108] =
+    b"background_thread:true,max_background_threads:1,dirty_decay_ms:2000,oversize_threshold:0,narenas_ratio:0.25\0";
 
 /// C code, such as zstd and the SQL parser, still uses `malloc`, for a few short-lived blocks. glibc
 /// would keep an arena of freed ones for each thread, which came to 9 MB on a returning tablet. Call
@@ -31,10 +34,11 @@ pub fn share_one_malloc_arena() {
 }
 
 /// Giving memory back and faulting it in again took a tenth of a busy depot's time. So a node keeps freed memory for two seconds
-/// for each 256 MB that it was given, and for 30 at most. Call it before the node starts its threads.
+/// for each 256 MB that it was given, for 30 at most, and for at least 10, which last from one step of a resync to the next.
+/// Call it before the node starts its threads.
 pub fn keep_freed_memory(cache_bytes: usize) {
-    let milliseconds = (cache_bytes >> 28).clamp(1, 15) as isize * 2000;
-    // The first two arenas exist already.
+    let milliseconds = (cache_bytes >> 28).clamp(5, 15) as isize * 2000;
+    // The first two arenas may exist already.
     for name in [
         c"arenas.dirty_decay_ms",
         c"arena.0.dirty_decay_ms",

@@ -4,10 +4,11 @@
 //! began on, long before it knows which will be the last to have them. With no cut between the two, either will do.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use siding_crdt::{NodeId, Seq};
+use siding_crdt::{NodeId, ScopeId, Seq, WriterId};
 use siding_disk::{Result, disk_size};
 
 use crate::cuts::keeper::{Keeper, Kept};
@@ -22,6 +23,9 @@ use crate::size::Size;
 pub(crate) const DAY_MICROS: u64 = 24 * 3_600_000_000;
 /// A cut stores each head that has moved. So with more lanes than this, it waits for more rows in proportion.
 const LANES_OF_A_CUT: u64 = 32;
+/// Cuts have only the end of a first copy's long lanes, as long as this many small changes: 16,384 positions by default. A peer
+/// that lacks more would get it as one step anyway, and is not worth a kept cell for each update of any row.
+const FIRST_COPY_TAIL: u64 = 32;
 /// All that is stored for cuts may take this share of the disk's free room.
 const SHARE_OF_FREE_ROOM: u64 = 64;
 /// Some file systems have no size.
@@ -214,7 +218,7 @@ impl Cutter {
         for (lane, from, head) in &kept.heads {
             let (known, bulk) = (self.open.get(lane), kept.bulk.get(lane).unwrap_or(&0));
             let mut opening = *known.unwrap_or(&Opening {
-                from: *from,
+                from: base_of_lane(now, options, *from..=head.position)?,
                 bulk: 0,
             });
             opening.bulk += bulk;
@@ -315,4 +319,16 @@ impl Cutter {
             }
         }
     }
+}
+
+/// From where cuts have a lane that a change to `now` takes through these `positions`.
+fn base_of_lane(now: &Snapshot, options: &Options, positions: RangeInclusive<Seq>) -> Result<Seq> {
+    let (from, to) = positions.into_inner();
+    let near_end = to.saturating_sub(options.small_rows as u64 * FIRST_COPY_TAIL);
+    if near_end <= from {
+        return Ok(from);
+    }
+    let mut heads = now.heads(ScopeId::GLOBAL, WriterId::MIN..=WriterId::MAX);
+    let is_first_copy = heads.next().transpose()?.is_none();
+    Ok(if is_first_copy { near_end } else { from })
 }

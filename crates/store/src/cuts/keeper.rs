@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use siding_crdt::{Cell, Document, Dot, Head, RowKey, ScopeId, Seq};
+use siding_crdt::document::difference::Difference;
+use siding_crdt::{Cell, Document, Head, RowKey, Seq};
 
 use crate::cuts::{Generation, KEPT, VALUE};
 use crate::keys::{Lane, Sink};
@@ -50,23 +51,20 @@ pub(crate) struct Keeper {
 }
 
 impl Keeper {
-    /// Takes in that the row goes from `old` to `new`, which are `differing` at these places.
+    /// Takes in that the row goes from `old` to `new`.
     pub(crate) fn keep(
         &self,
         (key, old, new): (RowKey, &Document, &Document),
-        differing: &[(ScopeId, Dot)],
+        difference: &Difference,
         kept: &mut Kept,
         sink: &mut impl Sink,
     ) {
-        // Most rows of a large change are new and ordinary, and stop here.
-        let is_long = value_bytes(key, new.all_cells()) > ORDINARY_BYTES;
-        if (!is_long && old.all_cells().next().is_none()) || new.is_local() {
+        if new.is_local() {
             return;
         }
-        for &(scope, dot) in differing {
-            let lane = (scope, dot.writer);
-            let (before, after) = (old.cells_at(scope, dot), new.cells_at(scope, dot));
-            if before.clone().next().is_none() {
+        for ((scope, dot), [before, after]) in difference.items() {
+            let (lane, after) = ((scope, dot.writer), after.iter());
+            if before.is_empty() {
                 let excess = value_bytes(key, after).saturating_sub(ORDINARY_BYTES);
                 if excess >= BULK_BYTES {
                     *kept.bulk.entry(lane).or_default() += excess / BULK_BYTES;
@@ -74,7 +72,9 @@ impl Keeper {
             } else if self.bases.get(&lane).is_some_and(|it| *it < dot.position) {
                 // A node that joins later has no right to what the row had in the global scope.
                 kept.is_short |= gains_successor(key, old, new);
-                let gone = before.filter(|cell| after.clone().all(|other| other != *cell));
+                let gone = before
+                    .iter()
+                    .filter(|cell| after.clone().all(|other| other != *cell));
                 let gone = Vec::from_iter(gone.cloned());
                 self.write(key, (lane, dot.position), gone, kept, sink);
             }

@@ -358,7 +358,7 @@ impl<'a> Round<'a> {
                     out.pointers(schema, key, Document::EMPTY, &new);
                     out.sums(key, &document, &base);
                     out.sums(key, &stored, &new);
-                    out.keep(key, &stored, &new, &stored.places_differing_from(&new));
+                    out.keep(key, &stored, &new);
                     if let Some(recorder) = &mut out.recorder {
                         recorder.row_again(schema, (key, &stored, &new), &mut out.sink);
                     }

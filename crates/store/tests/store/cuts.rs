@@ -154,6 +154,24 @@ fn a_node_without_a_peer_keeps_nothing_and_nor_is_what_came_before_kept_later() 
     assert!(node.store.cut_bytes() > 0 && states_of_cuts(&node).is_none());
 }
 
+#[test]
+fn cuts_have_only_the_end_of_a_first_copy() {
+    let (depot, node) = (Node::depot(), cutting(ScopeSet::Everything, 4));
+    let rows = depot.insert(Location::GLOBAL, 300);
+    node.pull(&depot);
+    let copy = state(&node.store.snapshot());
+    let (&lane, (_, items)) = copy.iter().find(|(_, it)| it.1.len() >= 300).unwrap();
+    let (base, end) = (items.len() - 4 * 32, items.len());
+
+    node.set(&rows, LEFT, 1);
+    let cuts = node.store.snapshot().cuts().unwrap().unwrap();
+    assert!(cuts.marks(lane, base as u64 - 1).unwrap().is_none());
+    let first_cut = cuts.marks(lane, base as u64).unwrap().unwrap().marks[0].cut;
+    let sent = cuts.items(first_cut, lane, (base as u64, end as u64));
+    assert!(sent.map(Result::unwrap).eq(items[base..].iter().cloned()));
+    assert_eq!(cuts.kept_items(0, lane, (0, base as u64)).count(), 0);
+}
+
 /// How many cells were ever at the dots of the node's small commits, as far as it can still tell.
 fn cells_ever_written(node: &Node) -> usize {
     // Removals show from the next change on.

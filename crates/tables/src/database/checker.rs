@@ -324,9 +324,7 @@ impl Work {
         let stored = self.store.snapshot();
         let is_urgent = StoredSchema::has_noted_unsettled(&**stored.schema(), began);
         if is_urgent && self.is_ready() {
-            let mut pages = stored
-                .notes()
-                .filter(|page| !page.as_ref().is_ok_and(|page| page.number < first_note));
+            let mut pages = stored.notes_from(first_note);
             let mut batches =
                 std::iter::from_fn(|| verify::next_batch(&stored, &mut pages).transpose());
             self.report(batches.try_for_each(|pages| {
