@@ -16,6 +16,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [The CPU of merging](merge-cpu.md)
 - [Compaction in a burst, and a short way for plain rows](merge-bursts.md)
 - [Removing passes from a merge](merge-passes.md)
+- [What a resync costs besides storing rows](merge-flat.md)
 - [Small commits](small-commits.md)
 - [One large COPY, and enrolment](copy.md)
 
