@@ -31,12 +31,12 @@ use crate::blobs::may_read;
 use crate::error::Result;
 use crate::fanout::relay::Relay;
 use crate::proto::manifest::{Lane, Manifest, Part, Span};
+use crate::session::waste::is_mostly_replaced;
 use crate::staging::files::OpenFile;
 
 /// Planning reads each lane. With more lanes than this, that pays only if they have this many positions each.
 const FEW_LANES: u64 = 64;
 const POSITIONS_FOR_EACH_LANE: u64 = 16;
-const ROWS_FOR_EACH_SENT_AGAIN: u64 = 16;
 
 /// All that one snapshot has and the peer lacks, less the steps that have been taken.
 pub(crate) struct Backlog {
@@ -238,17 +238,20 @@ impl Backlog {
         Ok(())
     }
 
-    /// Whether the peer lacks all of `relay` but a few rows, which cost less to send again than the rest would to encode.
-    fn is_wanted(&self, relay: &Relay) -> bool {
-        let (mut lacking, mut had) = (0u64, 0u64);
-        for span in relay.spans() {
+    /// The spans of `relay`, less what the peer has or is getting from elsewhere.
+    fn lacking_of(&self, relay: &Relay) -> impl Iterator<Item = Span> {
+        relay.spans().iter().map(|span| {
             let own = self.manifest.find(span.lane);
             let from = own.map_or(span.to, |index| self.manifest.spans[index].from);
-            let from = from.clamp(span.from, span.to);
-            lacking = lacking.saturating_add(span.to - from);
-            had = had.saturating_add(from - span.from);
-        }
-        had < lacking / ROWS_FOR_EACH_SENT_AGAIN + u64::from(lacking > 0) && !relay.is_withdrawn()
+            Span {
+                from: from.clamp(span.from, span.to),
+                ..*span
+            }
+        })
+    }
+
+    fn is_wanted(&self, relay: &Relay) -> bool {
+        self.lacking_of(relay).any(|span| span.len() > 0) && !relay.is_withdrawn()
     }
 
     /// Whether all that `relay` rests on has gone, if that includes the `cut`.
@@ -279,6 +282,7 @@ impl Backlog {
         let next = relays.position(|(relay, cut)| self.is_next(relay, *cut))?;
         let (relay, _) = self.relays.remove(next);
         let file = relay.open()?;
+        let spans = Vec::from_iter(self.lacking_of(&relay));
         let mut starts = Vec::new();
         for span in relay.spans() {
             if let Some(index) = self.manifest.find(span.lane)
@@ -293,7 +297,8 @@ impl Backlog {
         let manifest = Manifest {
             part: Part::Step,
             snapshot_id: self.manifest.snapshot_id,
-            ..relay.manifest()
+            spans,
+            ..Manifest::default()
         };
         let step = Step {
             cut: None,
@@ -334,8 +339,8 @@ impl Backlog {
     }
 
     /// Takes about `size` rows. If that is no step, the backlog is over.
-    pub(crate) fn take(&mut self, size: u64) -> Step {
-        let chosen = self.next_cut(size);
+    pub(crate) fn take(&mut self, size: u64) -> Result<Step> {
+        let chosen = self.next_useful_cut(size)?;
         let rows = chosen.map_or_else(|| self.rows_left(), |(_, rows)| rows);
         self.rows_taken = self.rows_taken.saturating_add(rows);
         let mut ends = Vec::from_iter(self.manifest.spans.iter().map(|span| span.to));
@@ -367,12 +372,44 @@ impl Backlog {
                 rest.from = rest.from.max(to);
             }
         }
-        Step {
+        Ok(Step {
             cut: chosen.map(|(cut, _)| (self.cuts.clone(), cut)),
             manifest,
             starts,
             rows,
+        })
+    }
+
+    /// The [next cut](Self::next_cut), or a later one if most of that has been replaced since.
+    fn next_useful_cut(&self, size: u64) -> Result<Option<(u64, u64)>> {
+        let mut chosen = self.next_cut(size);
+        while let Some((cut, rows)) = chosen
+            && self.relays.is_empty()
+            && is_mostly_replaced(
+                &self.snapshot,
+                (&self.cuts, cut),
+                &self.spans_through(cut),
+                rows,
+            )?
+        {
+            chosen = self.next_cut(rows.max(size).saturating_mul(2));
+            // It is a stop, or the next cut is a long way on.
+            if chosen == Some((cut, rows)) {
+                break;
+            }
         }
+        Ok(chosen)
+    }
+
+    /// What a step to `cut` would bring.
+    fn spans_through(&self, cut: u64) -> Vec<Span> {
+        let marks = self.marks.iter().take_while(|(mark, _)| mark.cut <= cut);
+        let ends = BTreeMap::from_iter(marks.map(|(mark, span)| (*span, mark.to)));
+        let spans = ends.into_iter().map(|(span, to)| Span {
+            to,
+            ..self.manifest.spans[span]
+        });
+        spans.filter(|span| span.from < span.to).collect()
     }
 
     /// The cut that comes nearest to `size` rows, and how many it has. `None` if it is best to send all that is left.
