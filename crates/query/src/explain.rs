@@ -386,11 +386,16 @@ fn describe_join(join: &Join, printer: &Printer) -> Entry {
     } else {
         ("Hash", "Hash Cond")
     };
+    let side = match join.kind {
+        JoinKind::RightSemi => "Right Semi".to_owned(),
+        JoinKind::RightAnti => "Right Anti".to_owned(),
+        kind => format!("{kind:?}"),
+    };
     let kind = match (keys.is_empty(), join.kind) {
         (true, JoinKind::Inner) => "Nested Loop".to_owned(),
         (false, JoinKind::Inner) => format!("{method} Join"),
-        (true, kind) => format!("Nested Loop {kind:?} Join"),
-        (false, kind) => format!("{method} {kind:?} Join"),
+        (true, _) => format!("Nested Loop {side} Join"),
+        (false, _) => format!("{method} {side} Join"),
     };
     Entry::new(kind)
         .with(label, expression::joined(keys, " AND "))

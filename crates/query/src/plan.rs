@@ -264,6 +264,20 @@ pub enum JoinKind {
     Semi,
     /// The left rows that have none.
     Anti,
+    /// The last two with their sides changed, which the planner makes when it hashes the rows that they yield.
+    RightSemi,
+    RightAnti,
+}
+
+impl JoinKind {
+    /// Whether it yields some rows of its right input only once the left one has ended.
+    pub fn yields_leftovers(self) -> bool {
+        matches!(self, Self::Right | Self::Full) || self.yields_only_leftovers()
+    }
+
+    pub fn yields_only_leftovers(self) -> bool {
+        matches!(self, Self::RightSemi | Self::RightAnti)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -471,4 +485,11 @@ pub fn is_volatile(expr: &Expr, subqueries: &[Option<Subquery>]) -> bool {
     expr.volatility() == Volatility::Volatile
         || (!subqueries.is_empty()
             && expr.any(&mut |part| matches!(part.kind, ExprKind::Subquery { id, .. } if volatile_subquery(id))))
+}
+
+/// The same, except that a subquery which reads nothing from outside does not count, since it is run only once.
+pub fn varies_by_row(expr: &Expr, subqueries: &[Option<Subquery>]) -> bool {
+    let is_run_anew = |it: &Subquery| it.volatile && !(it.outer.is_empty() && it.operands.is_empty());
+    let varies = &mut |part: &Expr| matches!(part.kind, ExprKind::Subquery { id, .. } if subqueries[id].as_ref().is_some_and(is_run_anew));
+    expr.volatility() == Volatility::Volatile || (!subqueries.is_empty() && expr.any(varies))
 }

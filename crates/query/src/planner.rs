@@ -10,6 +10,7 @@
 //! constraint, UNIQUE, NOT NULL and foreign keys inform estimates but never remove work.
 
 mod access;
+mod alternatives;
 mod arbiters;
 mod barriers;
 mod conditions;
@@ -19,18 +20,20 @@ mod fetch;
 mod grouping;
 mod joins;
 mod keyed;
+mod misses;
 mod parallel;
 mod prune;
 mod region;
 mod search;
 mod simplify;
 mod statistics;
+mod variety;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use siding_tables::{Catalog, Table};
+use siding_tables::{Catalog, SampleSize, Table};
 use siding_values::{Expr, ExprKind};
 
 pub use conditions::key_expression;
@@ -39,9 +42,9 @@ pub use simplify::simplify;
 pub use statistics::Facts;
 use statistics::Question;
 
-use crate::plan::is_volatile;
+use crate::plan::{is_volatile, varies_by_row};
 use crate::plan::{
-    CommonTable, Estimate, JoinKind, Limit, Node, Plan, Slot, Sort, SortKey, Step, Subquery,
+    CommonTable, Estimate, JoinKind, Limit, Node, Plan, Slot, Slots, Sort, SortKey, Step, Subquery,
     SubqueryKind, reads_any, substitute,
 };
 
@@ -51,20 +54,55 @@ const EFFORT_LIMIT: usize = 20_000;
 /// How large a condition may grow by having computed columns replaced with their expressions.
 const SUBSTITUTION_LIMIT: usize = 200;
 
+/// A plan that costs this much is made again from larger samples, which would be too slow for a small statement.
+const THOROUGH_COST: f64 = 5000.0;
+
 /// A plan, with the answers that it was made from.
 pub struct Planned {
     pub plan: Plan,
     answers: Vec<Answer>,
 }
 
-type Answer = (Arc<Table>, Question, Option<f64>);
+struct Answer {
+    table: Arc<Table>,
+    question: Question,
+    sample_size: SampleSize,
+    value: Option<f64>,
+}
 
 impl Planned {
     pub fn new(bound: &Plan, catalog: &Catalog, facts: &Facts) -> Self {
+        let quick = Self::from_samples(bound, catalog, facts, SampleSize::Quick);
+        let plan = &quick.plan;
+        let subqueries = plan.subqueries.iter().flatten().map(|it| &it.node);
+        let tables = plan.common_tables.iter().flatten().map(|it| &it.node);
+        let roots = [&plan.root].into_iter().chain(subqueries).chain(tables);
+        if roots.map(|root| root.estimate.total).sum::<f64>() < THOROUGH_COST {
+            return quick;
+        }
+        let thorough = Self::from_samples(bound, catalog, facts, SampleSize::Thorough);
+        // The first answers have decided that there were to be more.
+        let mut answers = quick.answers;
+        answers.extend(thorough.answers);
+        Self {
+            answers,
+            ..thorough
+        }
+    }
+
+    fn from_samples(
+        bound: &Plan,
+        catalog: &Catalog,
+        facts: &Facts,
+        sample_size: SampleSize,
+    ) -> Self {
         let planner = Planner {
             bound,
             catalog,
             facts,
+            sample_size,
+            copied_slots: OnceCell::new(),
+            read_slots: OnceCell::new(),
             answers: RefCell::default(),
             effort: Cell::new(0),
             uses: RefCell::default(),
@@ -96,7 +134,7 @@ impl Planned {
     pub fn is_current(&self, facts: &Facts) -> bool {
         self.answers
             .iter()
-            .all(|(table, question, answer)| facts.answer(table, question) == *answer)
+            .all(|it| facts.answer(&it.table, &it.question, it.sample_size) == it.value)
     }
 }
 
@@ -104,6 +142,9 @@ struct Planner<'a> {
     bound: &'a Plan,
     catalog: &'a Catalog,
     facts: &'a Facts<'a>,
+    sample_size: SampleSize,
+    copied_slots: OnceCell<BTreeMap<Slot, Slot>>,
+    read_slots: OnceCell<Slots>,
     answers: RefCell<Vec<Answer>>,
     effort: Cell<usize>,
     /// How often each slot is read in the tree whose columns are being deferred.
@@ -115,14 +156,14 @@ struct Planner<'a> {
 }
 
 impl Planner<'_> {
-    /// The best way to get those of a node's rows that meet some conditions, none of which is volatile.
+    /// The best way to get those of a node's rows that meet some conditions, none of which [varies by row](varies_by_row).
     fn plan(&self, node: &Node, conditions: Vec<Expr>, goal: &Goal) -> Node {
         self.effort.set(self.effort.get() + 1);
         match &node.step {
             Step::Scan(scan) => self.scan(scan, conditions, goal),
             Step::Filter(own) => {
-                let (volatile, stable): (Vec<_>, Vec<_>) =
-                    own.iter().cloned().partition(|it| self.is_volatile(it));
+                let varies = |it: &Expr| varies_by_row(it, &self.bound.subqueries);
+                let (volatile, stable): (Vec<_>, Vec<_>) = own.iter().cloned().partition(varies);
                 let (below, above) = match node.is_barrier {
                     true => self.part_at_barrier(node, conditions),
                     false => (conditions, Vec::new()),
@@ -275,7 +316,7 @@ impl Planner<'_> {
             weight
         };
         let (before, after) = (weight(expr), weight(&rewritten));
-        (after <= before.max(SUBSTITUTION_LIMIT) && !self.is_volatile(&rewritten))
+        (after <= before.max(SUBSTITUTION_LIMIT) && !varies_by_row(&rewritten, &self.bound.subqueries))
             .then_some(rewritten)
     }
 

@@ -49,7 +49,7 @@ pub use interpreter::{Interpreter, Judge};
 pub use interrupt::Interrupt;
 pub use ownership::casualties::Casualty;
 pub use read::last_write::LastWrite;
-pub use read::sample::{ColumnSample, Sample};
+pub use read::sample::{ColumnSample, Sample, SampleSize, Variety};
 pub use read::scan::Scan;
 pub use read::snapshot::{Disagreement, Snapshot};
 pub use schema::catalog::{self, Catalog, Oid, Table};

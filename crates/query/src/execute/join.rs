@@ -65,7 +65,7 @@ pub struct NestedLoop<'p> {
 impl<'p> NestedLoop<'p> {
     pub fn new([left, mut right]: [Input<'p>; 2], join: &'p Join, memory: &Memory) -> Self {
         assert!(
-            !matches!(join.kind, JoinKind::Right | JoinKind::Full),
+            !join.kind.yields_leftovers(),
             "a loop cannot remember its right rows"
         );
         if join.is_repeatable {
@@ -311,7 +311,7 @@ impl<'p> HashJoin<'p> {
     }
 
     fn keeps_right(&self) -> bool {
-        matches!(self.join.kind, JoinKind::Right | JoinKind::Full)
+        self.join.kind.yields_leftovers()
     }
 
     fn build(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
@@ -401,7 +401,9 @@ impl<'p> HashJoin<'p> {
         let Some(table) = self.table.as_ref().filter(|_| has_row) else {
             return Ok(false);
         };
-        if table.following.is_empty() && matches!(self.join.kind, JoinKind::Inner | JoinKind::Semi)
+        let kind = self.join.kind;
+        if table.following.is_empty()
+            && (matches!(kind, JoinKind::Inner | JoinKind::Semi) || kind.yields_only_leftovers())
         {
             return Ok(false);
         }
@@ -434,12 +436,22 @@ impl<'p> HashJoin<'p> {
             if self.candidate != NONE {
                 run.check_interrupt()?;
             }
+            let only_marks = self.join.kind.yields_only_leftovers();
+            if only_marks && self.matched[row] {
+                if self.join.conditions.is_empty() {
+                    // All the rows of one key were marked together.
+                    self.candidate = NONE;
+                }
+                continue;
+            }
             self.restore_row(table, row, frame)?;
             if all_hold(&self.join.conditions, frame, run)? {
                 if let Some(matched) = self.matched.get_mut(row) {
                     *matched = true;
                 }
-                return Ok(true);
+                if !only_marks {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)
@@ -468,9 +480,9 @@ impl<'p> Operator<'p> for HashJoin<'p> {
                 return Ok(true);
             }
         }
-        let Some(row) =
-            (self.leftover.unwrap_or(0)..self.matched.len()).find(|row| !self.matched[*row])
-        else {
+        let wants_matched = self.join.kind == JoinKind::RightSemi;
+        let mut rest = self.leftover.unwrap_or(0)..self.matched.len();
+        let Some(row) = rest.find(|row| self.matched[*row] == wants_matched) else {
             return Ok(false);
         };
         self.leftover = Some(row + 1);

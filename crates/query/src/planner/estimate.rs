@@ -4,15 +4,16 @@
 //! the statement runs, the schema is the guide: a unique key has as many values as there are rows, a foreign key as many as
 //! its parent has rows, and an enum its labels.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use siding_tables::Table;
-use siding_tables::catalog::Index;
-use siding_values::{Comparison, Expr, ExprKind, Type};
+use siding_tables::{SampleSize, Table};
+use siding_values::{Comparison, Expr, ExprKind};
 
-use super::Planner;
+use super::variety::{UNKNOWN_VALUES, is_unique};
+use super::{Answer, Planner};
 use super::conditions::{Demand, DemandKind, add_demands};
-use super::statistics::{Question, is_known_early};
+use super::statistics::{Question, can_be_tried, is_known_early};
 use crate::plan::{Estimate, KeyBound, KeyValues, Slot, SortKey, Step, SubqueryKind, reads_any};
 
 /// Evaluating a simple expression.
@@ -25,12 +26,6 @@ pub const SEEK: f64 = 0.8;
 pub const INDEX_ROW: f64 = 0.5;
 pub const HASH_BUILD: f64 = 0.15;
 pub const HASH_PROBE: f64 = 0.05;
-
-/// The number of different values of something of which nothing is known.
-const UNKNOWN_VALUES: f64 = 200.0;
-
-/// A table that is larger than this has a sample.
-const SAMPLED_ROWS: f64 = 2048.0;
 
 /// Every run of a statement checks its answers again.
 const ANSWERS_MAX: usize = 200;
@@ -71,17 +66,29 @@ pub fn sort_cost(rows: f64) -> f64 {
 }
 
 impl Planner<'_> {
-    fn ask(&self, table: &Arc<Table>, question: Question) -> Option<f64> {
+    pub(super) fn ask(&self, table: &Arc<Table>, question: Question) -> Option<f64> {
         let mut answers = self.answers.borrow_mut();
-        let known = answers
-            .iter()
-            .position(|(about, asked, _)| about.oid == table.oid && *asked == question);
-        let place = known.unwrap_or_else(|| {
-            let answer = self.facts.answer(table, &question);
-            answers.push((table.clone(), question, answer));
-            answers.len() - 1
+        let mut known = answers.iter();
+        if let Some(answer) = known.find(|it| it.table.oid == table.oid && it.question == question) {
+            return answer.value;
+        }
+        let value = self.facts.answer(table, &question, self.sample_size);
+        answers.push(Answer {
+            table: table.clone(),
+            question,
+            sample_size: self.sample_size,
+            value,
         });
-        answers[place].2
+        value
+    }
+
+    /// For a question that is too slow to answer for a small statement.
+    pub(super) fn ask_thoroughly(&self, table: &Arc<Table>, question: Question) -> Option<f64> {
+        self.is_thorough().then(|| self.ask(table, question))?
+    }
+
+    fn is_thorough(&self) -> bool {
+        self.sample_size == SampleSize::Thorough && self.answers.borrow().len() < ANSWERS_MAX
     }
 
     pub(super) fn size(&self, table: &Arc<Table>) -> f64 {
@@ -137,53 +144,11 @@ impl Planner<'_> {
         cost
     }
 
-    /// How many different values an expression has, if anything says.
-    pub(super) fn values(&self, expr: &Expr) -> Option<f64> {
-        let ty = expr.ty.base();
-        let of_type = ty
-            .as_enum()
-            .map(|it| it.labels.len().max(1) as f64)
-            .or(ty.is(&Type::BOOL).then_some(2.0));
-        of_type.or_else(|| {
-            let (table, position) = self.bound.slots[expr.as_column()?].source.as_ref()?;
-            Some(self.column_values(table, *position))
-        })
-    }
-
-    fn column_values(&self, table: &Arc<Table>, position: usize) -> f64 {
-        let rows = self.size(table);
-        if is_unique(table, position) {
-            return rows;
-        }
-        let mut keys = table
-            .foreign_keys()
-            .filter(|(_, key)| key.columns == [position]);
-        let parents = keys
-            .next()
-            .and_then(|(_, key)| self.catalog.table(key.parent))
-            .map(|parent| self.size(parent));
-        let values = match (self.ask(table, Question::Values(position)), parents) {
-            (Some(values), _) => values.min(parents.unwrap_or(values)),
-            (None, Some(parents)) => parents,
-            // A sample with hardly a value twice has only shown that there are many.
-            _ if rows > SAMPLED_ROWS => rows / 4.0,
-            _ => UNKNOWN_VALUES,
-        };
-        values.min(rows)
-    }
-
-    /// How many groups some keys make of so many rows.
-    pub(super) fn groups<'e>(&self, keys: impl Iterator<Item = &'e Expr>, rows: f64) -> f64 {
-        keys.map(|key| self.values(key).unwrap_or(UNKNOWN_VALUES))
-            .product::<f64>()
-            .clamp(1.0, rows.max(1.0))
-    }
-
     /// The share of rows that have one of some values of `key`.
     pub(super) fn equal_share(&self, key: &Expr, values: &KeyValues) -> f64 {
         let is_null = matches!(values, KeyValues::Null);
         let sampled = self.sampled(key).filter(|(table, position)| {
-            (is_null || !is_unique(table, *position))
+            (is_null || !is_unique(table, &[*position]))
                 && values.expressions().iter().all(is_known_early)
         });
         let share = sampled.and_then(|(table, position)| {
@@ -225,6 +190,60 @@ impl Planner<'_> {
 
     /// The share of rows that meet all conditions. Slots that are not local count as constants.
     pub(super) fn selectivity<'e>(
+        &self,
+        conditions: impl IntoIterator<Item = &'e Expr>,
+        is_local: &dyn Fn(Slot) -> bool,
+    ) -> f64 {
+        if !self.is_thorough() {
+            return self.guessed_share(conditions, is_local);
+        }
+        let mut by_scan: BTreeMap<Option<Slot>, Vec<&Expr>> = BTreeMap::new();
+        for condition in conditions {
+            let scan = self.scan_to_try_on(condition, is_local);
+            by_scan.entry(scan).or_default().push(condition);
+        }
+        let shares = by_scan.into_iter().map(|(scan, conditions)| match scan {
+            Some(scan) => self.tried_share(scan, &conditions, is_local),
+            None => self.guessed_share(conditions, is_local),
+        });
+        shares.product()
+    }
+
+    /// The first slot of the one scan whose columns a condition reads, if it can be tried on that table's sample.
+    fn scan_to_try_on(&self, condition: &Expr, is_local: &dyn Fn(Slot) -> bool) -> Option<Slot> {
+        let scan_of = |slot: &Slot| {
+            let (_, position) = self.bound.slots[*slot].source.as_ref()?;
+            slot.checked_sub(*position).filter(|_| is_local(*slot))
+        };
+        let slots = condition.columns();
+        let scan = scan_of(slots.first()?)?;
+        (slots.iter().all(|slot| scan_of(slot) == Some(scan)) && can_be_tried(condition))
+            .then_some(scan)
+    }
+
+    /// The share of a table's sample that meets all conditions, unless that is too few rows to tell.
+    fn tried_share(
+        &self,
+        scan: Slot,
+        conditions: &[&Expr],
+        is_local: &dyn Fn(Slot) -> bool,
+    ) -> f64 {
+        let guess = || self.guessed_share(conditions.iter().copied(), is_local);
+        let Some((table, _)) = &self.bound.slots[conditions[0].columns()[0]].source else {
+            return guess();
+        };
+        let mut all = Expr::and(conditions.iter().copied().cloned().collect());
+        all.map_columns(|slot| slot - scan);
+        let share = self.ask(table, Question::Matches(all));
+        match share.zip(self.ask(table, Question::LeastShare)) {
+            Some((share, least)) if share < least => guess().clamp(share / 2.0, least),
+            Some((share, _)) => share,
+            None => guess(),
+        }
+    }
+
+    /// The same from what is known of single columns, which are taken to be independent.
+    fn guessed_share<'e>(
         &self,
         conditions: impl IntoIterator<Item = &'e Expr>,
         is_local: &dyn Fn(Slot) -> bool,
@@ -292,6 +311,7 @@ impl Planner<'_> {
                     .map(|part| 1.0 - self.selectivity([part], is_local))
                     .product::<f64>()
             }
+            ExprKind::Call { function, .. } if function.name.starts_with("!~") => 0.9,
             ExprKind::Call { .. } | ExprKind::InList { .. } => 0.1,
             _ => 0.5,
         }
@@ -303,15 +323,6 @@ const NULL_SHARE: f64 = 0.02;
 
 /// The most that a value's share can well be if it is rare in a full sample. A table of 128 rows has about two sampled.
 const RARE_SHARE: f64 = 0.004;
-
-fn is_unique(table: &Table, position: usize) -> bool {
-    let is_on_it =
-        |index: &Index| matches!(&index.keys[..], [only] if only.position() == Some(position));
-    table
-        .indexes
-        .iter()
-        .any(|index| index.unique && index.predicate.is_none() && is_on_it(index))
-}
 
 /// How many values there are likely to be.
 pub fn count(values: &KeyValues) -> f64 {

@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use siding_values::{Comparison, Expr, ExprKind};
+use siding_values::{Comparison, Expr, ExprKind, Test};
 
 use super::Planner;
 use super::estimate::{Goal, HASH_BUILD, HASH_PROBE, OPERATION};
@@ -64,6 +64,8 @@ struct Search<'a> {
     planner: &'a Planner<'a>,
     region: Region<'a>,
     plans: RefCell<MemberPlans>,
+    /// What [`Self::joint_selectivity`] has found.
+    shares: RefCell<BTreeMap<Vec<usize>, f64>>,
 }
 
 /// Plans by their member and the conditions that they meet.
@@ -75,6 +77,7 @@ impl Planner<'_> {
             planner: self,
             region: Region::new(self, node, conditions),
             plans: RefCell::default(),
+            shares: RefCell::default(),
         };
         let mut best = search
             .run(&Goal::default(), 1.0)
@@ -364,14 +367,21 @@ impl Search<'_> {
         let alone = self.plan_member(index, due.local.clone(), &Goal::default());
         let (so_far, own) = (left.estimate, alone.estimate);
         let matches = own.rows * self.joint_selectivity(&due.joining);
+        // `LEFT JOIN ... WHERE id IS NULL` is an anti join by another name.
+        let (lacks_match, after): (Vec<usize>, Vec<usize>) = due.after.iter().partition(|it| {
+            matches!(&self.region.conditions[**it].expr.kind,
+                ExprKind::Is { operand, test: Test::Null } if operand.as_column().is_some())
+        });
+        let unmatched = (1.0 - matches).max(0.2);
         let rows = so_far.rows
             * match member.kind {
+                JoinKind::Left if !lacks_match.is_empty() => unmatched,
                 JoinKind::Left => matches.max(1.0),
                 JoinKind::Semi => matches.min(1.0),
-                JoinKind::Anti => (1.0 - matches).max(0.2),
+                JoinKind::Anti => unmatched,
                 _ => matches,
             };
-        let rows = (rows * self.joint_selectivity(&due.after)).clamp(1.0, 1e30);
+        let rows = (rows * self.joint_selectivity(&after)).clamp(1.0, 1e30);
         let way = |method, right: &Rc<Node>, startup, total: f64| Partial {
             members: left.members | 1 << index,
             estimate: Estimate {
@@ -423,8 +433,9 @@ impl Search<'_> {
                     .iter()
                     .map(|position| &self.region.conditions[*position].expr)
             };
-            let keys = conditions().filter(|it| equality(it, &member.writes).is_some());
-            let each_left = own.rows * self.planner.selectivity(keys, &|_| true);
+            let mut keys = due.joining.clone();
+            keys.retain(|it| equality(&self.region.conditions[*it].expr, &member.writes).is_some());
+            let each_left = own.rows * self.joint_selectivity(&keys);
             let tested = so_far.rows
                 * if stops_early {
                     each_left.min(1.0 + each_left / matches.max(1.0))
@@ -434,23 +445,20 @@ impl Search<'_> {
             let costly = conditions()
                 .map(|it| self.planner.expression_cost(it))
                 .sum::<f64>();
-            let common = so_far.total + own.total + tested * (OPERATION + costly);
+            let common = |tested: f64| so_far.total + own.total + tested * (OPERATION + costly);
             let built = build_cost(own.rows);
             ways.push(way(
                 Method::HashMember,
                 &alone,
                 so_far.startup + own.total + built,
-                common + built + so_far.rows * HASH_PROBE,
+                common(tested) + built + so_far.rows * HASH_PROBE,
             ));
             // Turning a join round changes the order of its rows, which is not worth it for a few.
-            if !stops_early && goal.order.is_empty() && own.rows > 256.0 {
+            if goal.order.is_empty() && own.rows > 256.0 {
                 let built = build_cost(so_far.rows);
-                ways.push(way(
-                    Method::HashSoFar,
-                    &alone,
-                    so_far.total + built,
-                    common + built + own.rows * HASH_PROBE,
-                ));
+                let total = common(so_far.rows * each_left) + built + own.rows * HASH_PROBE;
+                let startup = if stops_early { total } else { so_far.total + built };
+                ways.push(way(Method::HashSoFar, &alone, startup, total));
             }
         }
         // Any other way is quicker for a few rows.
@@ -538,19 +546,69 @@ impl Search<'_> {
         })
     }
 
-    /// Conditions between the same members are rarely independent, so each counts for less than the one before.
+    /// The share of rows, or of pairs of them, that meet these conditions.
     fn joint_selectivity(&self, positions: &[usize]) -> f64 {
-        let share = |position: &usize| {
-            let expr = &self.region.conditions[*position].expr;
-            self.planner
-                .selectivity([expr], &|slot| self.region.writers(&[slot]) != 0)
-        };
-        let mut shares: Vec<f64> = positions.iter().map(share).collect();
+        if let Some(known) = self.shares.borrow().get(positions) {
+            return *known;
+        }
+        // The columns of a key of several are judged together.
+        let mut keys: BTreeMap<[Members; 2], Vec<[&Expr; 2]>> = BTreeMap::new();
+        let mut shares = Vec::new();
+        for position in positions {
+            let condition = &self.region.conditions[*position];
+            if let Some((members, columns)) = self.joined_columns(&condition.expr) {
+                keys.entry(members).or_default().push(columns);
+                continue;
+            }
+            let is_local = |slot| self.region.writers(&[slot]) != 0;
+            let share = self.planner.selectivity([&condition.expr], &is_local);
+            shares.push((share / condition.derived_share).min(1.0));
+        }
+        shares.extend(keys.iter().map(|(members, key)| self.key_share(*members, key)));
+        // Conditions between the same members are rarely independent, so each counts for less than the one before.
         shares.sort_by(f64::total_cmp);
-        shares
+        let share = shares
             .into_iter()
             .rev()
-            .fold(1.0, |later: f64, share| share * later.sqrt())
+            .fold(1.0, |later: f64, share| share * later.sqrt());
+        self.shares.borrow_mut().insert(positions.to_vec(), share);
+        share
+    }
+
+    /// If a condition equates the columns of two members' tables: those members in order, and their columns.
+    fn joined_columns<'e>(&self, condition: &'e Expr) -> Option<([Members; 2], [&'e Expr; 2])> {
+        let ExprKind::Compare {
+            comparison: Comparison::Equal,
+            left,
+            right,
+        } = &condition.kind
+        else {
+            return None;
+        };
+        let writer = |column: &Expr| {
+            self.planner.origin(column)?;
+            Some(self.region.writers(&[column.as_column()?])).filter(|it| *it != 0)
+        };
+        match (writer(left)?, writer(right)?) {
+            (first, second) if first < second => Some(([first, second], [left, right])),
+            (second, first) if first < second => Some(([first, second], [right, left])),
+            _ => None,
+        }
+    }
+
+    /// The share of pairs of two members' rows that are equal in these columns.
+    fn key_share(&self, members: [Members; 2], key: &[[&Expr; 2]]) -> f64 {
+        let values = |side: usize| {
+            let [columns] = key else {
+                return self.planner.combinations(key.iter().map(|it| it[side]));
+            };
+            let member = members[side].trailing_zeros() as usize;
+            let local = self.due(0, member, member).local;
+            let rows = self.plan_member(member, local, &Goal::default()).estimate.rows;
+            let values = self.planner.joined_values(columns[side], columns[1 - side], rows);
+            values.unwrap_or(1.0)
+        };
+        1.0 / values(0).max(values(1))
     }
 
     fn build(&self, partial: &Partial) -> Node {
@@ -589,11 +647,15 @@ impl Search<'_> {
                     vec![left, right],
                 )
             }
-            (Method::HashSoFar, JoinKind::Left) => {
-                self.planner
-                    .hash_join(JoinKind::Right, right, left, conditions)
+            (Method::HashSoFar, _) => {
+                let turned = match kind {
+                    JoinKind::Left => JoinKind::Right,
+                    JoinKind::Semi => JoinKind::RightSemi,
+                    JoinKind::Anti => JoinKind::RightAnti,
+                    kind => kind,
+                };
+                self.planner.hash_join(turned, right, left, conditions)
             }
-            (Method::HashSoFar, _) => self.planner.hash_join(kind, right, left, conditions),
         };
         let node = self.planner.filter(
             Node {

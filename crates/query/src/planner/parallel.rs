@@ -8,7 +8,7 @@ use siding_values::{Body, Coercion, Expr, ExprKind, NoSession, Text, Type};
 
 use super::Planner;
 use crate::plan::{
-    Access, Aggregate, AggregateCall, Gather, JoinKind, KeyValues, Node, Slot, SlotInfo, Step,
+    Access, Aggregate, AggregateCall, Gather, KeyValues, Node, Slot, SlotInfo, Step,
 };
 
 /// Starting threads takes a tenth of this.
@@ -48,7 +48,7 @@ impl Planner<'_> {
         let drains = match &node.step {
             Step::Aggregate(aggregate) => [is_drained || !aggregate.adjacent; 2],
             Step::Sort(sort) => [is_drained || sort.presorted == 0; 2],
-            Step::Join(join) => [is_drained, join.hash.is_some() && !join.is_merge],
+            Step::Join(join) => [is_drained || join.kind.yields_only_leftovers(), join.hash.is_some() && !join.is_merge],
             Step::Limit(_) | Step::Lock(_) | Step::Write(_) | Step::Recursive { .. } => [false; 2],
             _ => [is_drained; 2],
         };
@@ -202,7 +202,7 @@ impl Planner<'_> {
                 Step::Scan(scan) if is_one_range(&scan.access) => break,
                 Step::Filter(_) | Step::Project(_) => {}
                 Step::Join(join)
-                    if !join.is_merge && !matches!(join.kind, JoinKind::Right | JoinKind::Full) =>
+                    if !join.is_merge && !join.kind.yields_leftovers() =>
                 {
                     work -= join.hash.as_ref().map_or(0.0, |_| {
                         node.estimate.startup - node.inputs[0].estimate.startup

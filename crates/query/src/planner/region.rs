@@ -6,6 +6,7 @@
 use siding_values::{Comparison, Expr, ExprKind, Type};
 
 use super::Planner;
+use super::alternatives::{factor, plain_part};
 use super::conditions::rejects_nulls;
 use crate::plan::{JoinKind, Node, Slot, Slots, Step};
 
@@ -33,6 +34,8 @@ pub struct Condition {
     pub reads: Members,
     /// The member whose outer, semi or anti join this belongs to. Otherwise it applies to the region's rows.
     pub owner: Option<usize>,
+    /// The share of rows that is left by the filters which were derived from it.
+    pub derived_share: f64,
 }
 
 impl<'a> Region<'a> {
@@ -44,6 +47,9 @@ impl<'a> Region<'a> {
         region.add_conditions(&conditions, None);
         region.gather(planner, node, Members::BITS as usize);
         region.narrow_locks(planner);
+        for condition in std::mem::take(&mut region.conditions) {
+            region.add_opened(planner, condition);
+        }
         for index in 0..region.conditions.len() {
             region.conditions[index].reads =
                 region.writers(&region.conditions[index].expr.columns());
@@ -175,6 +181,41 @@ impl<'a> Region<'a> {
         self.add_conditions(&implied, None);
     }
 
+    /// Adds a condition and, if it is an OR across members, what that says about each. See `alternatives`.
+    fn add_opened(&mut self, planner: &Planner, condition: Condition) {
+        /// A filter that leaves more than this is not worth testing twice.
+        const SHARE_MAX: f64 = 0.9;
+        let (ExprKind::Or(branches), owner) = (&condition.expr.kind, condition.owner) else {
+            return self.conditions.push(condition);
+        };
+        if self.writers(&condition.expr.columns()).count_ones() < 2 {
+            return self.conditions.push(condition);
+        }
+        let (common, rest) = factor(branches);
+        self.add_conditions(&common, owner);
+        let Some(rest) = rest else { return };
+        let (reads, mut derived_share) = (self.writers(&rest.columns()), 1.0);
+        for index in 0..self.members.len() {
+            let member = &self.members[index];
+            let may_lose_rows = owner.map_or(member.kind == JoinKind::Inner, |it| it == index);
+            let is_own = |part: &Expr| self.writers(&part.columns()) == 1 << index;
+            if may_lose_rows
+                && reads != 1 << index
+                && let Some(filter) = plain_part(&rest, &is_own)
+                && let share = planner.selectivity([&filter], &|it| member.writes.contains(&it))
+                && share < SHARE_MAX
+            {
+                derived_share *= share;
+                self.add_conditions(&[filter], owner);
+            }
+        }
+        self.conditions.push(Condition {
+            expr: rest,
+            derived_share,
+            ..condition
+        });
+    }
+
     fn add_member(&mut self, planner: &Planner, node: &'a Node, kind: JoinKind) {
         let is_repeatable = planner.is_repeatable(node);
         self.members.push(Member {
@@ -193,6 +234,7 @@ impl<'a> Region<'a> {
                 expr: expr.clone(),
                 reads: 0,
                 owner,
+                derived_share: 1.0,
             }));
     }
 
@@ -240,31 +282,6 @@ fn add_facts(node: &Node, facts: &mut Vec<Expr>, constants: &mut Vec<(Slot, Expr
         _ => return,
     }
     add_facts(&node.inputs[0], facts, constants);
-}
-
-/// What a condition implies by its wanted comparisons alone. Those that compute something are left out, since they might
-/// fail without the tests before them.
-fn plain_part(condition: &Expr, is_wanted: &impl Fn(&Expr) -> bool) -> Option<Expr> {
-    let is_plain = |operand: &Expr| {
-        matches!(
-            operand.peel().kind,
-            ExprKind::Column(_) | ExprKind::Constant(_) | ExprKind::Parameter(_)
-        )
-    };
-    match &condition.kind {
-        ExprKind::Compare { left, right, .. } if is_plain(left) && is_plain(right) => {
-            is_wanted(condition).then(|| condition.clone())
-        }
-        ExprKind::Or(parts) => {
-            let parts = parts.iter().map(|part| plain_part(part, is_wanted));
-            Some(Expr::or(parts.collect::<Option<_>>()?))
-        }
-        ExprKind::And(parts) => {
-            let parts = Vec::from_iter(parts.iter().filter_map(|part| plain_part(part, is_wanted)));
-            (!parts.is_empty()).then(|| Expr::and(parts))
-        }
-        _ => None,
-    }
 }
 
 fn equal(left: Expr, right: Expr) -> Expr {

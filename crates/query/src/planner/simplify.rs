@@ -10,7 +10,7 @@ use siding_values::{Category, Context, Expr, ExprKind, Value, Volatility};
 
 use super::statistics::is_known_early;
 use crate::plan::{
-    CommonTable, FIRST_HOISTED, JoinKind, Node, Plan, Step, Subquery, SubqueryKind, reads_any,
+    CommonTable, FIRST_HOISTED, JoinKind, Node, Plan, Step, Subquery, SubqueryKind, is_volatile, reads_any,
     substitute,
 };
 
@@ -290,7 +290,8 @@ fn as_join(
     };
     let subquery = subqueries[*id]
         .as_ref()
-        .filter(|subquery| !subquery.volatile)?;
+        // A join reads such a one only once too, since the planner never loops over what is volatile.
+        .filter(|subquery| !subquery.volatile || subquery.outer.is_empty())?;
     let (outer, operands) = arguments.split_at(subquery.outer.len());
     let kind = match (subquery.kind, negated) {
         // An EXISTS that reads nothing from outside is evaluated only once as it is.
@@ -306,7 +307,7 @@ fn as_join(
     if !is_in_place
         || operands
             .iter()
-            .any(|operand| crate::plan::is_volatile(operand, subqueries))
+            .any(|operand| is_volatile(operand, subqueries))
     {
         return None;
     }
@@ -325,7 +326,11 @@ fn as_join(
             .collect::<Vec<_>>(),
     );
     let mut conditions = test.conjuncts();
-    let right = lift_conditions(subquery.node.clone(), &subquery.outer, &mut conditions);
+    let right = match subquery.volatile {
+        true if conditions.iter().any(|it| is_volatile(it, subqueries)) => return None,
+        true => subquery.node.clone(),
+        false => lift_conditions(subquery.node.clone(), &subquery.outer, &mut conditions),
+    };
     Some((kind, right, conditions))
 }
 
