@@ -1,23 +1,22 @@
 //! Ending a statement from outside: cancel requests, shutdown and time-outs.
 
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use siding_platform::machine::rough_milliseconds;
 use siding_values::{Error, Result, bail};
 
 /// Lets another thread, or a deadline, end a connection's statement. Lock waits and scans look at it.
 pub struct Interrupt {
-    /// When `check` must look at `state`, in microseconds since [`EPOCH`]. It saves a lock for each row.
+    /// When `check` must look at `state`, in [`rough_milliseconds`]. It saves a lock and an exact clock for each row.
     attention_at: AtomicU64,
     state: Mutex<State>,
     /// How long the transaction has waited for locks. Strict mode counts it against its time-out.
     pub(crate) waited: Mutex<Duration>,
 }
 
-static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 const NEVER: u64 = u64::MAX;
 
 #[derive(Default)]
@@ -28,8 +27,10 @@ struct State {
     sleeper: Option<Thread>,
 }
 
-fn since_epoch(instant: Instant) -> u64 {
-    u64::try_from(instant.saturating_duration_since(*EPOCH).as_micros()).unwrap_or(NEVER)
+fn shortly_before(deadline: Instant) -> u64 {
+    const ROUGHNESS: Duration = Duration::from_millis(20);
+    let left = deadline.saturating_duration_since(Instant::now() + ROUGHNESS);
+    rough_milliseconds().saturating_add(u64::try_from(left.as_millis()).unwrap_or(NEVER))
 }
 
 impl Default for Interrupt {
@@ -66,7 +67,7 @@ impl Interrupt {
         (state.deadline, state.lock_timeout) = (deadline, lock_timeout);
         if state.raised.is_none() {
             self.attention_at
-                .store(deadline.map_or(NEVER, since_epoch), Ordering::Relaxed);
+                .store(deadline.map_or(NEVER, shortly_before), Ordering::Relaxed);
         }
     }
 
@@ -84,7 +85,7 @@ impl Interrupt {
     pub fn check(&self) -> Result<()> {
         match self.attention_at.load(Ordering::Relaxed) {
             NEVER => Ok(()),
-            at if since_epoch(Instant::now()) < at => Ok(()),
+            at if rough_milliseconds() < at => Ok(()),
             _ => self.state.lock().check(),
         }
     }

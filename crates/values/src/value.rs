@@ -152,6 +152,7 @@ impl Value {
         match other {
             Self::Int(number) => self.set(Self::Int(*number)),
             Self::Null => self.set(Self::Null),
+            Self::Date(days) => self.set(Self::Date(*days)),
             Self::TimestampTz(micros) => self.set(Self::TimestampTz(*micros)),
             Self::Numeric(number) if let Some((mantissa, scale)) = number.as_small() => {
                 self.set(Self::Numeric(Numeric::new(mantissa, scale)))

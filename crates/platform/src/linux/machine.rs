@@ -22,6 +22,13 @@ pub fn boot_id() -> Option<u128> {
     u128::from_str_radix(&id.trim_end().replace('-', ""), 16).ok()
 }
 
+/// Time since some moment, in steps of up to 20 ms. It is several times quicker to read than an `Instant`.
+#[inline]
+pub fn rough_milliseconds() -> u64 {
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::MonotonicCoarse);
+    now.tv_sec as u64 * 1000 + now.tv_nsec as u64 / 1_000_000
+}
+
 /// How many files and sockets the process may have open.
 pub fn open_file_limit() -> Option<u64> {
     getrlimit(Resource::Nofile).current

@@ -1,7 +1,7 @@
 //! Facts about the machine.
 
 use windows_sys::Win32::System::SystemInformation::{
-    ComputerNameDnsHostname, GetComputerNameExW, GlobalMemoryStatusEx, MEMORYSTATUSEX,
+    ComputerNameDnsHostname, GetComputerNameExW, GetTickCount64, GlobalMemoryStatusEx, MEMORYSTATUSEX,
 };
 
 use super::checked;
@@ -23,6 +23,12 @@ pub fn host_name() -> String {
 /// Windows documents none, so every crash counts as a power cut.
 pub fn boot_id() -> Option<u128> {
     None
+}
+
+#[inline]
+pub fn rough_milliseconds() -> u64 {
+    // SAFETY: it has no arguments, and cannot fail.
+    unsafe { GetTickCount64() }
 }
 
 pub fn open_file_limit() -> Option<u64> {

@@ -411,10 +411,11 @@ impl<'p> Operator<'p> for FetchColumns<'p> {
         let reader = self.reader.get_or_insert_with(|| {
             siding_tables::Scan::lazy(&run.shared.snapshot, &slots.table, wanted)
         });
-        match as_row_id(&frame[slots.row_id()]) {
-            Some(id) => reader.read(id, &mut frame[slots.columns()])?,
+        match (as_row_id(&frame[slots.row_id()]), self.input.source()) {
+            (Some(id), Some(source)) => reader.read_beside(source, id, &mut frame[slots.columns()])?,
+            (Some(id), None) => reader.read(id, &mut frame[slots.columns()])?,
             // An outer join has made the row up.
-            None => wanted
+            (None, _) => wanted
                 .iter()
                 .for_each(|position| frame[slots.first + position] = Value::Null),
         }

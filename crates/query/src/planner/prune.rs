@@ -9,7 +9,7 @@ use siding_values::{Expr, ExprKind};
 
 use super::defer::{choice, is_long};
 use super::parallel::WORK_MIN;
-use super::{Planner, fetch};
+use super::Planner;
 use crate::plan::{Node, Plan, Slot, SlotInfo, Slots, Step, Subquery, SubqueryKind, add_reads};
 
 /// The queries that have frames of their own, and that are yet to be pruned.
@@ -157,7 +157,7 @@ impl Planner<'_> {
 
     /// `needed` has the slots that are read above this node, or by a loop's inner side to its right.
     fn prune(&self, node: &mut Node, mut needed: Slots, pending: &mut Pending) {
-        if let Some(scan) = fetch::worthwhile(node, &needed) {
+        if let Some(scan) = self.worthwhile_fetch(node, &needed) {
             *node = Node {
                 estimate: node.estimate,
                 ..node.take().then(Step::Fetch(scan))

@@ -239,6 +239,18 @@ impl Reader {
         Ok(Some((RowId(u128::from_be_bytes(id)), row)))
     }
 
+    /// The row that [`Self::next_row`] gave last, if that is still at hand.
+    #[inline(always)]
+    pub fn last_row(&self) -> Option<(RowId, StoredRow<'_>)> {
+        let place = self.places.start.checked_sub(1)?;
+        if let Some(rows) = &self.streamed {
+            return Some(rows.row(place));
+        }
+        let (key, value) = self.page.as_ref()?.entry(place);
+        let id = RowId(u128::from_be_bytes(key.try_into().ok()?));
+        Some((id, StoredRow::Loose(Record(value))))
+    }
+
     /// As [`Snapshot::with_row`]. It ends any scan.
     #[inline]
     pub fn with_row<T>(

@@ -284,6 +284,22 @@ impl Scan {
         self.hide_stale_values(id, row)
     }
 
+    /// The same, and much quicker if that row is the last that `other` gave.
+    #[inline]
+    pub fn read_beside(&mut self, other: &Self, id: RowId, row: &mut [Value]) -> Result<()> {
+        let is_own = |log: &Arc<Mutex<TableWrites>>| log.lock().get(id, self.snapshot.tick).is_some();
+        if matches!(other.source, Source::Table(_))
+            && other.table.oid == self.table.oid
+            && !self.log.as_ref().is_some_and(is_own)
+            && let Some((last, stored)) = other.rows.as_ref().and_then(Reader::last_row)
+            && last == id
+        {
+            self.decoder.decode_row(id, stored, row)?;
+            return self.hide_stale_values(id, row);
+        }
+        self.read(id, row)
+    }
+
     #[inline]
     fn decode_row(&mut self, id: RowId, row: &mut [Value]) -> Result<()> {
         match self

@@ -157,7 +157,6 @@ impl Value {
             (Collated(left), Collated(right)) => left.compare(right),
             (Bytes(left), Bytes(right)) => left.cmp(right),
             (Uuid(left), Uuid(right)) => left.cmp(right),
-            (Date(left), Date(right)) => left.cmp(right),
             (TimeTz(left), TimeTz(right)) => left.cmp(right),
             (Interval(left), Interval(right)) => left.cmp(right),
             (Jsonb(left), Jsonb(right)) => left.compare_documents(right),
@@ -180,6 +179,7 @@ impl Ord for Value {
     fn cmp(&self, other: &Self) -> Ordering {
         match (self, other) {
             (Self::Int(left), Self::Int(right)) => left.cmp(right),
+            (Self::Date(left), Self::Date(right)) => left.cmp(right),
             (Self::TimestampTz(left), Self::TimestampTz(right)) => left.cmp(right),
             (Self::Numeric(left), Self::Numeric(right)) => left.cmp(right),
             (Self::Enum(left), Self::Enum(right)) => left

@@ -10,6 +10,7 @@ pub enum Shortcut {
     None,
     /// Integers of up to this magnitude.
     Integer(u64),
+    Date,
     Timestamp,
     TimestampTz,
     /// With this tag if there must be one, and with a mantissa below this.
@@ -27,6 +28,7 @@ impl Shortcut {
             (oid::INT2, _) => Self::Integer(i16::MAX as u64),
             (oid::INT4, _) => Self::Integer(i32::MAX as u64),
             (oid::INT8, _) => Self::Integer(u64::MAX),
+            (oid::DATE, _) => Self::Date,
             (oid::TIMESTAMP, _) if ty.typmod() < 0 => Self::Timestamp,
             (oid::TIMESTAMPTZ, _) if ty.typmod() < 0 => Self::TimestampTz,
             (oid::NUMERIC, None) => Self::Decimal(None, u64::MAX),
@@ -55,6 +57,7 @@ impl Shortcut {
     pub fn read(&self, bytes: &[u8], value: &mut Value) -> bool {
         /// Some thousands of years, which are surely within the range of timestamps.
         const MICROS_MAX: u64 = 1 << 57;
+        const DAYS_MAX: u64 = 1 << 20;
         if matches!(self, Self::None) {
             return false;
         }
@@ -63,6 +66,9 @@ impl Shortcut {
                 if number.unsigned_abs() <= *most =>
             {
                 value.set(Value::Int(number))
+            }
+            (Self::Date, View::Integer(tag::DATE, days)) if days.unsigned_abs() < DAYS_MAX => {
+                value.set(Value::Date(days as i32))
             }
             (Self::Timestamp, View::Integer(tag::TIMESTAMP, micros))
                 if micros.unsigned_abs() < MICROS_MAX =>
