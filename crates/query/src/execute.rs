@@ -8,6 +8,7 @@
 
 mod additions;
 mod aggregate;
+mod answers;
 mod buffer;
 mod common;
 mod effects;
@@ -78,13 +79,14 @@ trait Operator<'p> {
     }
 
     /// After [`Self::open`], has a hash join use its table among these, which it builds if that is missing.
+    /// False if the table shows that there will be no rows.
     fn share_table(
         &mut self,
         _: &mut join::Tables,
         _: &Run<'_, 'p>,
         _: &mut [Value],
-    ) -> Result<()> {
-        Ok(())
+    ) -> Result<bool> {
+        Ok(true)
     }
 }
 

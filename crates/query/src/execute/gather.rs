@@ -261,16 +261,19 @@ impl Helper {
     }
 }
 
+/// False, and stops there, if a table shows that there will be no rows.
 fn share_tables<'p>(
     input: &mut Input<'p>,
     tables: &mut Tables,
     run: &Run<'_, 'p>,
     frame: &mut [Value],
-) -> Result<()> {
-    input.share_table(tables, run, frame)?;
+) -> Result<bool> {
+    if !input.share_table(tables, run, frame)? {
+        return Ok(false);
+    }
     input
         .driver()
-        .map_or(Ok(()), |driver| share_tables(driver, tables, run, frame))
+        .map_or(Ok(true), |driver| share_tables(driver, tables, run, frame))
 }
 
 fn start_on<'p>(
@@ -354,7 +357,10 @@ impl<'p> Operator<'p> for Gathering<'p> {
         self.input.open(run, frame)?;
         // With or without helpers, so that an error in building one does not depend on that.
         let mut tables = Tables::new();
-        share_tables(&mut self.input, &mut tables, run, frame)?;
+        if !share_tables(&mut self.input, &mut tables, run, frame)? {
+            self.is_running = false;
+            return Ok(());
+        }
         // Only this thread's work is measured.
         let may_share = run.session.is_some()
             && run.shared.measurements.is_none()

@@ -314,6 +314,13 @@ impl<'p> HashJoin<'p> {
         self.join.kind.yields_leftovers()
     }
 
+    /// Whether the table is empty, and the join therefore too.
+    #[inline]
+    fn has_no_rows(&self) -> bool {
+        self.table.as_ref().is_some_and(|it| it.following.is_empty())
+            && !matches!(self.join.kind, JoinKind::Left | JoinKind::Full | JoinKind::Anti)
+    }
+
     fn build(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         self.reservation.release();
         let needs_one = matches!(self.join.kind, JoinKind::Semi | JoinKind::Anti)
@@ -401,10 +408,7 @@ impl<'p> HashJoin<'p> {
         let Some(table) = self.table.as_ref().filter(|_| has_row) else {
             return Ok(false);
         };
-        let kind = self.join.kind;
-        if table.following.is_empty()
-            && (matches!(kind, JoinKind::Inner | JoinKind::Semi) || kind.yields_only_leftovers())
-        {
+        if self.has_no_rows() {
             return Ok(false);
         }
         evaluate_into(
@@ -502,7 +506,7 @@ impl<'p> Operator<'p> for HashJoin<'p> {
         tables: &mut Tables,
         run: &Run<'_, 'p>,
         frame: &mut [Value],
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let key = std::ptr::from_ref(self.join).addr();
         if self.table.is_none() && !tables.contains_key(&key) {
             self.build(run, frame)?;
@@ -511,6 +515,6 @@ impl<'p> Operator<'p> for HashJoin<'p> {
             Some(table) => _ = tables.insert(key, Arc::clone(table)),
             None => self.table = tables.get(&key).cloned(),
         }
-        Ok(())
+        Ok(!self.has_no_rows())
     }
 }

@@ -19,7 +19,12 @@ const TRIAL_KEYS: usize = 256;
 const HIT_SHARE: usize = 16;
 
 /// The most memory that is spent before all is forgotten.
-const CAPACITY: usize = 4 << 20;
+pub const CAPACITY: usize = 4 << 20;
+
+/// Whether to go on remembering, after so many runs, with so many keys that have had so many repeats.
+pub fn is_worth_trying(runs: usize, keys: usize, hits: usize) -> bool {
+    runs > UNREMEMBERED_RUNS && (keys < TRIAL_KEYS || hits * HIT_SHARE >= keys)
+}
 
 pub struct Memo<'p> {
     input: Input<'p>,
@@ -44,7 +49,7 @@ enum Mode {
 }
 
 /// Whether no value that equals this one can be told from it, as `1.0` can from `1.00`.
-fn is_plain(value: &Value) -> bool {
+pub fn is_plain(value: &Value) -> bool {
     use Value::*;
     matches!(
         value,
@@ -89,9 +94,7 @@ impl<'p> Memo<'p> {
 
     fn choose_mode(&mut self, frame: &[Value]) -> Result<Mode> {
         self.runs += 1;
-        let has_failed = self.keys.len() >= TRIAL_KEYS && self.hits * HIT_SHARE < self.keys.len();
-        if self.runs <= UNREMEMBERED_RUNS
-            || has_failed
+        if !is_worth_trying(self.runs, self.keys.len(), self.hits)
             || !self.outer.iter().all(|slot| is_plain(&frame[*slot]))
         {
             return Ok(Mode::Passing);

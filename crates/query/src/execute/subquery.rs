@@ -1,14 +1,16 @@
 //! Evaluating queries within expressions.
 //!
 //! A subquery remembers its last result and the outer values that gave it, so one that is not correlated runs once.
+//! A correlated one remembers earlier results too, while outer values keep coming back.
 //! `IN` remembers the rows instead, in a hash table if it can.
 
 use siding_values::{Comparison, Context, Error, Expr, ExprKind, Result, SqlState, Value, bail};
 
+use super::answers::Answers;
 use super::buffer::{KeyTable, Reservation, is_unchanged, looser, restore, saved, size_of_row};
 use super::spool::Spool;
 use super::{Input, Run, evaluate_into};
-use crate::plan::{Slot, Subquery, SubqueryKind, reads_any};
+use crate::plan::{Slot, Step, Subquery, SubqueryKind, reads_any};
 
 pub struct Runner<'p> {
     subquery: &'p Subquery,
@@ -18,6 +20,8 @@ pub struct Runner<'p> {
     reservation: Reservation,
     has_run: bool,
     result: Option<Value>,
+    /// Its earlier results, if it is correlated and gives the same for the same outer values.
+    answers: Option<Box<Answers>>,
     kept: Option<Kept<'p>>,
     /// The error that these outer values gave, whatever the operands. It may have been put off, and is not sought again.
     failure: Option<Error>,
@@ -66,7 +70,12 @@ fn evaluate_with<'p>(
             runner.search_kept(run)
         }
         _ => {
-            let result = runner.compute(run);
+            let mut answers = runner.answers.take();
+            let result = match &mut answers {
+                Some(answers) => answers.get(outer, || runner.compute(run)),
+                None => runner.compute(run),
+            };
+            runner.answers = answers;
             if operands.is_empty() {
                 runner.failure = lasting_error(&result);
             }
@@ -89,7 +98,12 @@ impl<'p> Runner<'p> {
         let (operator, frame) = (run.shared.operator(&subquery.node), run.shared.new_frame());
         let mut reservation = run.shared.memory.reserve();
         reservation.grow(size_of_row(&frame))?;
+        let mut is_repeatable = !subquery.volatile && subquery.operands.is_empty();
+        (subquery.node).walk(&mut |node| is_repeatable &= !matches!(node.step, Step::Lock(_)));
+        let answers = (is_repeatable && !subquery.outer.is_empty())
+            .then(|| Box::new(Answers::new(subquery.outer.len(), &run.shared.memory)));
         Ok(Self {
+            answers,
             subquery,
             operator,
             frame,
