@@ -15,6 +15,36 @@ use siding_disk::Result;
 use crate::keys::{self, Sink};
 use crate::read::snapshot::Snapshot;
 
+/// The part of a stale table that a change of the schema can affect.
+pub struct Outdated {
+    pub rows: Vec<siding_crdt::RowId>,
+    /// Every entry that starts with one of these goes.
+    pub dropped_entries: Vec<Vec<u8>>,
+}
+
+impl Outdated {
+    /// Says how the entries of `stored` change under `schema`.
+    pub(crate) fn rederive(
+        &self,
+        (stored, table): (&Snapshot, TableId),
+        schema: &dyn Schema,
+        mut derive: impl FnMut(&dyn Fn(&mut Derived<'_>)),
+    ) -> Result<()> {
+        for prefix in &self.dropped_entries {
+            let mut entries = stored.scan_prefix(&keys::prefixed(keys::ENTRY, prefix), 1);
+            while let Some((entry, _)) = entries.advance()? {
+                derive(&|out| out.delete(entry));
+            }
+        }
+        for row in &self.rows {
+            let key = RowKey::new(table, *row);
+            let document = stored.document(key)?;
+            derive(&|out| schema.rederive(&**stored.schema(), key, &document, out));
+        }
+        Ok(())
+    }
+}
+
 /// One version of the schema. None of its methods can fail, because merging cannot.
 pub trait Schema: Any + Send + Sync {
     /// Says how the derived entries change when the row `key` goes from `old` to `new`. Either may be empty or invisible.
@@ -28,6 +58,11 @@ pub trait Schema: Any + Send + Sync {
 
     /// The tables for which this schema derives other entries than `earlier` did, or whose rows need noting again.
     fn stale_tables(&self, earlier: &dyn Schema) -> Vec<TableId>;
+
+    /// All that has to be derived again for a stale table of `stored`, whose schema this one follows. `None` if it may be any row.
+    fn outdated(&self, _stored: &Snapshot, _table: TableId) -> Option<Outdated> {
+        None
+    }
 
     /// The schema of no documents for a store that has these blobs, or `None` if it never reads any.
     fn with_blobs(&self, _blobs: &Arc<Blobs>) -> Option<Arc<dyn Schema>> {

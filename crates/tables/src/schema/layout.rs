@@ -14,7 +14,7 @@ use siding_store::{
 };
 use siding_values::cell::Shortcut;
 use siding_values::{
-    Body, Context, Error, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, cell,
+    Body, Context, Error, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, cell, oid,
 };
 use smallvec::SmallVec;
 
@@ -23,6 +23,7 @@ use super::catalog::{Column, Constraint, Index, KeySource, Oid, Table};
 use super::checks::RowCheck;
 use super::choices::Choice;
 use super::large::{self, ByteUse, HeldBlob, Owner};
+use super::policies::is_widening;
 use super::read_marks::DroppedInput;
 use super::renumbering::DroppedKey;
 use super::sums::{self, Sum};
@@ -335,6 +336,31 @@ impl Column {
             expression
         });
         stable_hash(&(own(self), generated))
+    }
+
+    /// Whether this reads just what `earlier`, a version of itself, does in every cell which fits that.
+    pub(crate) fn is_widening_of(&self, earlier: &Column) -> bool {
+        let is_simple = |column: &Column| {
+            let storage = &column.storage;
+            storage.history.only_relabels()
+                && !(storage.has_rival_type || storage.was_cast_in_format_2)
+                && !(column.has_been_sum() || column.may_lack_bytes())
+                && column.generated.is_none()
+                && storage.fill.is_none()
+        };
+        let (from, to) = (&earlier.data_type, &self.data_type);
+        let is_wider = match (from.oid(), to.oid()) {
+            (oid::VARCHAR, oid::TEXT) => true,
+            (oid::VARCHAR | oid::TEXT, oid::VARCHAR) => {
+                to.max_length().unwrap_or(usize::MAX) >= from.max_length().unwrap_or(usize::MAX)
+            }
+            _ => to.as_domain().is_none() && from.keeps_values_as(to) && is_widening(from, to),
+        };
+        is_wider
+            && from.collation() == to.collation()
+            && is_simple(self)
+            && is_simple(earlier)
+            && self.storage.missing == earlier.storage.missing
     }
 
     /// Appends the cell for a value that was read from this very cell, or is to stay in its row

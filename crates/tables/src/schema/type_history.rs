@@ -275,6 +275,11 @@ impl TypeHistory {
         history
     }
 
+    /// Whether no conversion has done anything to a value, and none has had a rival.
+    pub fn only_relabels(&self) -> bool {
+        self.abandoned.is_empty() && self.steps.iter().all(|it| it.method == Method::Relabel)
+    }
+
     /// The abandoned fences that still stand, oldest first. That of a foreign key does not if its
     /// own branch has lifted it, or if a fence or a rewrite among the steps has taken its place.
     fn side_fences(&self) -> Vec<&Conversion> {

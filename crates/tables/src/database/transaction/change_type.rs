@@ -1,7 +1,7 @@
 //! `ALTER TYPE`: choosing how the column is converted, and converting what must be converted now.
 //!
-//! `schema/type_history.rs` tells what is stored. Every row is read and converted here whichever method is
-//! chosen, since a value that does not convert must fail the statement. But a row is written only if
+//! `schema/type_history.rs` tells what is stored. Unless the type is only widened, every row is read and converted
+//! here, since a value that does not convert must fail the statement. But a row is written only if
 //! reading it afterwards would not give that result anyway.
 
 use std::sync::Arc;
@@ -94,7 +94,14 @@ impl Transaction {
             context.transaction_time(),
         );
         let new_cell = column.storage.history.cell(column.oid);
+        let is_widening = formula.is_none()
+            && column.is_widening_of(old)
+            && only_casts_directly(&unchecked)
+            && !scopes::deciding_columns(&table).contains(&position);
         self.write_definition(Definition::Column(column))?;
+        if is_widening {
+            return self.convert_first_keys(&before, &table, old);
+        }
 
         // A wider type reads a sum as it is. To write the total would count its additions twice.
         if is_stored && !old.has_been_sum() {
@@ -386,6 +393,16 @@ fn only_widens(expression: &Expr, position: usize, to: &Type) -> bool {
             }
             _ => false,
         }
+}
+
+/// Whether an expression takes a column to its type by way of no other, which might be narrower.
+fn only_casts_directly(expression: &Expr) -> bool {
+    match &expression.kind {
+        ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => {
+            matches!(operand.kind, ExprKind::Column(_))
+        }
+        kind => matches!(kind, ExprKind::Column(_)),
+    }
 }
 
 /// Whether an expression gives each value of its column as it is, or else fails.

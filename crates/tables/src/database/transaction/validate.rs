@@ -203,20 +203,13 @@ impl Transaction {
         if index.is_exclusion() {
             return self.validate_exclusion(catalog, table, place);
         }
-        // Hashes take a third of the memory of keys, and at 128 bits they do not collide.
         let (mut seen, mut key) = (HashSet::default(), Vec::new());
         self.for_each_row(
             table,
             (Rule::Unique(oid), &table.layout.indexes[place].inputs),
             |_, row| {
                 index.evaluate(row)?;
-                let hash = |key: &[u8]| {
-                    *blake3::hash(key)
-                        .as_bytes()
-                        .first_chunk::<16>()
-                        .expect("a hash has 32 bytes")
-                };
-                if index.key(row, &mut key) == Membership::Exclusive && !seen.insert(hash(&key)) {
+                if index.key(row, &mut key) == Membership::Exclusive && !seen.insert(key_hash(&key)) {
                     return Err(Violation { catalog, table }.existing_duplicate(index, row));
                 }
                 Ok(())
@@ -285,15 +278,16 @@ impl Transaction {
         let Some(link) = catalog.link(constraint) else {
             return Ok(());
         };
-        let (latest, mut found, mut key) = (self.latest(), HashSet::default(), Vec::new());
+        let (latest, mut key) = (self.latest(), Vec::new());
+        let mut found = known_parents(&latest, &link)?;
         self.for_each_row(
             table,
             (Rule::Constraint(oid), &link.key.columns),
             |_, row| match link.parent_key(row, &mut key) {
                 Reference::None => Ok(()),
-                Reference::Key if found.contains(&key) => Ok(()),
+                Reference::Key if found.contains(&key_hash(&key)) => Ok(()),
                 Reference::Key if latest.parent(&link, &key)?.is_some() => {
-                    found.insert(key.clone());
+                    found.insert(key_hash(&key));
                     Ok(())
                 }
                 Reference::Key if self.has_lost_parent_late(&latest, &link, &key)? => {
@@ -319,6 +313,35 @@ impl Transaction {
         cells.push(ColumnId::DELETED);
         late.has_decided(latest, link.parent, parent, &cells)
     }
+}
+
+/// Hashes take a third of the memory of keys, and at 128 bits they do not collide.
+fn key_hash(key: &[u8]) -> u128 {
+    let hash = blake3::hash(key);
+    u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// The hashes of all the parents' keys, if reading those is quicker than looking up the children's. Otherwise none.
+fn known_parents(latest: &Snapshot, link: &Link) -> Result<HashSet<u128>> {
+    /// A look-up takes as long as reading so many keys in order.
+    const LOOK_UP_COST: u64 = 20;
+    /// Their hashes take 140 MB.
+    const PARENTS_MAX: u64 = 7_000_000;
+    let mut known = HashSet::default();
+    let parents = latest.rough_rows(link.parent);
+    if parents > (LOOK_UP_COST * latest.rough_rows(link.child)).min(PARENTS_MAX) {
+        return Ok(known);
+    }
+    known.reserve(parents as usize);
+    let mut scan = latest.scan(link.parent, &link.key.parent_columns)?;
+    let (mut row, mut key) = (link.parent.empty_row(), Vec::new());
+    // A parent that cannot be read fails the statement only if a child's look-up needs it.
+    while let Ok(Some(_)) = scan.next(&mut row) {
+        if link.index.key(&row, &mut key) == Membership::Exclusive {
+            known.insert(key_hash(&key));
+        }
+    }
+    Ok(known)
 }
 
 /// Every node computes these for every row that it merges, and must get the same.

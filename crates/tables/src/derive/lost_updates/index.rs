@@ -14,7 +14,7 @@ use crate::schema::catalog::{Catalog, Oid};
 use crate::schema::keys::Span;
 
 /// No index has this OID.
-const PREFIX: [u8; 4] = 8_u32.to_be_bytes();
+pub(crate) const PREFIX: [u8; 4] = 8_u32.to_be_bytes();
 
 /// What the index says of a row.
 #[derive(Clone, Copy)]
