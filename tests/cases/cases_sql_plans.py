@@ -1,5 +1,5 @@
 """Statements that should use an index."""
-from rig import case, expected_failure
+from rig import case
 
 
 def plan(f, volatility):
@@ -10,7 +10,6 @@ def plan(f, volatility):
     f.expect(not any("Seq Scan on t" in step for step in steps), f"indexed: {steps}")
 
 
-@expected_failure
 @case("stuck", "STRESS-7")
 def volatile_subquery_reads_the_whole_table(f):
     plan(f, "VOLATILE")

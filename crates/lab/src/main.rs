@@ -105,6 +105,10 @@ enum Command {
     Writes(Scenario<LocalOptions>),
     /// Filters and sums over more rows than a tablet's cache holds, against PostgreSQL 15.
     Scan(Scenario<bench::ScanOptions>),
+    /// TPC-H and TPC-DS with a tablet's cores and cache, against PostgreSQL 15. Run scripts/standard-data first.
+    Standard(Scenario<bench::StandardOptions>),
+    /// Reports, bulk changes and migrations over a whole large table, against PostgreSQL 15.
+    Chores(Scenario<bench::TabletOptions>),
     /// Count the keys that small queries read: in large tables, of a hot row, and of a queue.
     Reads(Scenario<bench::ReadsOptions>),
     /// Run random queries and writes on a node and on PostgreSQL 15, and fail if any answer differs.
@@ -237,6 +241,10 @@ fn main() -> Result<()> {
         Command::Baselines(Scenario { options, own }) => {
             print!("{}", bench::baselines(&options, &own)?)
         }
+        Command::Standard(Scenario { options, own }) => {
+            print!("{}", bench::standard(&options, &own)?)
+        }
+        Command::Chores(Scenario { options, own }) => print!("{}", bench::chores(&options, &own)?),
         Command::Scan(Scenario { options, own }) => print!("{}", bench::scan(&options, &own)?),
         Command::Reads(Scenario { options, own }) => print!("{}", bench::reads(&options, &own)?),
         Command::Members(options) => print!("{}", bench::members(&options)?),

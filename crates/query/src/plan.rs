@@ -489,7 +489,8 @@ pub fn is_volatile(expr: &Expr, subqueries: &[Option<Subquery>]) -> bool {
 
 /// The same, except that a subquery which reads nothing from outside does not count, since it is run only once.
 pub fn varies_by_row(expr: &Expr, subqueries: &[Option<Subquery>]) -> bool {
-    let is_run_anew = |it: &Subquery| it.volatile && !(it.outer.is_empty() && it.operands.is_empty());
+    let is_run_anew =
+        |it: &Subquery| it.volatile && !(it.outer.is_empty() && it.operands.is_empty());
     let varies = &mut |part: &Expr| matches!(part.kind, ExprKind::Subquery { id, .. } if subqueries[id].as_ref().is_some_and(is_run_anew));
     expr.volatility() == Volatility::Volatile || (!subqueries.is_empty() && expr.any(varies))
 }

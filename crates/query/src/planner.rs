@@ -42,11 +42,11 @@ pub use simplify::simplify;
 pub use statistics::Facts;
 use statistics::Question;
 
-use crate::plan::{is_volatile, varies_by_row};
 use crate::plan::{
     CommonTable, Estimate, JoinKind, Limit, Node, Plan, Slot, Slots, Sort, SortKey, Step, Subquery,
     SubqueryKind, reads_any, substitute,
 };
+use crate::plan::{is_volatile, varies_by_row};
 
 /// How many nodes may be planned before the planner stops comparing alternatives, which nesting multiplies.
 const EFFORT_LIMIT: usize = 20_000;
@@ -316,8 +316,9 @@ impl Planner<'_> {
             weight
         };
         let (before, after) = (weight(expr), weight(&rewritten));
-        (after <= before.max(SUBSTITUTION_LIMIT) && !varies_by_row(&rewritten, &self.bound.subqueries))
-            .then_some(rewritten)
+        (after <= before.max(SUBSTITUTION_LIMIT)
+            && !varies_by_row(&rewritten, &self.bound.subqueries))
+        .then_some(rewritten)
     }
 
     fn project(

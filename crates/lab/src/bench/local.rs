@@ -2,9 +2,12 @@
 //!
 //! Every figure is Siding's speed over PostgreSQL's, so more than 1 is faster. The rates go to standard error.
 
+mod chores;
 mod queries;
 mod reads;
 mod scan;
+mod standard;
+mod tablet;
 mod writes;
 
 use std::process::Command;
@@ -16,9 +19,12 @@ use siding_fleet::{Fleet, Node, Postgres};
 
 use super::{Options, PATIENCE, Report, site};
 use crate::harrowgate::{Dataset, Target};
+pub use chores::chores;
 use queries::Query;
 pub use reads::{ReadsOptions, reads};
 pub use scan::{ScanOptions, scan};
+pub use standard::{StandardOptions, standard};
+pub use tablet::TabletOptions;
 pub use writes::writes;
 
 const PGBENCH_SCALE: u64 = 10;

@@ -26,7 +26,11 @@ impl Answers {
     }
 
     /// The answer for these outer values, which `compute` gives unless it is known.
-    pub fn get(&mut self, outer: &[Value], compute: impl FnOnce() -> Result<Value>) -> Result<Value> {
+    pub fn get(
+        &mut self,
+        outer: &[Value],
+        compute: impl FnOnce() -> Result<Value>,
+    ) -> Result<Value> {
         self.runs += 1;
         if !is_worth_trying(self.runs, self.keys.len(), self.hits) || !outer.iter().all(is_plain) {
             return compute();

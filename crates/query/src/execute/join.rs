@@ -317,8 +317,13 @@ impl<'p> HashJoin<'p> {
     /// Whether the table is empty, and the join therefore too.
     #[inline]
     fn has_no_rows(&self) -> bool {
-        self.table.as_ref().is_some_and(|it| it.following.is_empty())
-            && !matches!(self.join.kind, JoinKind::Left | JoinKind::Full | JoinKind::Anti)
+        self.table
+            .as_ref()
+            .is_some_and(|it| it.following.is_empty())
+            && !matches!(
+                self.join.kind,
+                JoinKind::Left | JoinKind::Full | JoinKind::Anti
+            )
     }
 
     fn build(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {

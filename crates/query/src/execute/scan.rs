@@ -412,7 +412,9 @@ impl<'p> Operator<'p> for FetchColumns<'p> {
             siding_tables::Scan::lazy(&run.shared.snapshot, &slots.table, wanted)
         });
         match (as_row_id(&frame[slots.row_id()]), self.input.source()) {
-            (Some(id), Some(source)) => reader.read_beside(source, id, &mut frame[slots.columns()])?,
+            (Some(id), Some(source)) => {
+                reader.read_beside(source, id, &mut frame[slots.columns()])?
+            }
             (Some(id), None) => reader.read(id, &mut frame[slots.columns()])?,
             // An outer join has made the row up.
             (None, _) => wanted

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use siding_tables::{SampleSize, Table};
 use siding_values::{Comparison, Expr, ExprKind};
 
-use super::variety::{UNKNOWN_VALUES, is_unique};
-use super::{Answer, Planner};
 use super::conditions::{Demand, DemandKind, add_demands};
 use super::statistics::{Question, can_be_tried, is_known_early};
+use super::variety::{UNKNOWN_VALUES, is_unique};
+use super::{Answer, Planner};
 use crate::plan::{Estimate, KeyBound, KeyValues, Slot, SortKey, Step, SubqueryKind, reads_any};
 
 /// Evaluating a simple expression.
@@ -69,7 +69,8 @@ impl Planner<'_> {
     pub(super) fn ask(&self, table: &Arc<Table>, question: Question) -> Option<f64> {
         let mut answers = self.answers.borrow_mut();
         let mut known = answers.iter();
-        if let Some(answer) = known.find(|it| it.table.oid == table.oid && it.question == question) {
+        if let Some(answer) = known.find(|it| it.table.oid == table.oid && it.question == question)
+        {
             return answer.value;
         }
         let value = self.facts.answer(table, &question, self.sample_size);

@@ -27,7 +27,8 @@ impl Planner<'_> {
         if !scans.is_empty() {
             node.walk(&mut |node| node.step.add_reads(&mut reads));
         }
-        let is_driven_by = |node: &Node, scan: &Scan| driver(node).is_some_and(|it| std::ptr::eq(it, scan));
+        let is_driven_by =
+            |node: &Node, scan: &Scan| driver(node).is_some_and(|it| std::ptr::eq(it, scan));
         scans.into_iter().find_map(|(scan, mut decoded)| {
             let late = needed
                 .range(scan.slots.columns())
@@ -65,7 +66,9 @@ fn driver(node: &Node) -> Option<&Scan> {
     match &node.step {
         Step::Scan(scan) => matches!(scan.access, Access::Full).then_some(scan),
         Step::Join(join) if join.is_merge || join.kind.yields_leftovers() => None,
-        Step::Filter(_) | Step::Project(_) | Step::Fetch(_) | Step::Join(_) => driver(&node.inputs[0]),
+        Step::Filter(_) | Step::Project(_) | Step::Fetch(_) | Step::Join(_) => {
+            driver(&node.inputs[0])
+        }
         _ => None,
     }
 }

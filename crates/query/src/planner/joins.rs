@@ -457,7 +457,11 @@ impl Search<'_> {
             if goal.order.is_empty() && own.rows > 256.0 {
                 let built = build_cost(so_far.rows);
                 let total = common(so_far.rows * each_left) + built + own.rows * HASH_PROBE;
-                let startup = if stops_early { total } else { so_far.total + built };
+                let startup = if stops_early {
+                    total
+                } else {
+                    so_far.total + built
+                };
                 ways.push(way(Method::HashSoFar, &alone, startup, total));
             }
         }
@@ -564,7 +568,10 @@ impl Search<'_> {
             let share = self.planner.selectivity([&condition.expr], &is_local);
             shares.push((share / condition.derived_share).min(1.0));
         }
-        shares.extend(keys.iter().map(|(members, key)| self.key_share(*members, key)));
+        shares.extend(
+            keys.iter()
+                .map(|(members, key)| self.key_share(*members, key)),
+        );
         // Conditions between the same members are rarely independent, so each counts for less than the one before.
         shares.sort_by(f64::total_cmp);
         let share = shares
@@ -604,8 +611,13 @@ impl Search<'_> {
             };
             let member = members[side].trailing_zeros() as usize;
             let local = self.due(0, member, member).local;
-            let rows = self.plan_member(member, local, &Goal::default()).estimate.rows;
-            let values = self.planner.joined_values(columns[side], columns[1 - side], rows);
+            let rows = self
+                .plan_member(member, local, &Goal::default())
+                .estimate
+                .rows;
+            let values = self
+                .planner
+                .joined_values(columns[side], columns[1 - side], rows);
             values.unwrap_or(1.0)
         };
         1.0 / values(0).max(values(1))

@@ -48,7 +48,10 @@ impl Planner<'_> {
         let drains = match &node.step {
             Step::Aggregate(aggregate) => [is_drained || !aggregate.adjacent; 2],
             Step::Sort(sort) => [is_drained || sort.presorted == 0; 2],
-            Step::Join(join) => [is_drained || join.kind.yields_only_leftovers(), join.hash.is_some() && !join.is_merge],
+            Step::Join(join) => [
+                is_drained || join.kind.yields_only_leftovers(),
+                join.hash.is_some() && !join.is_merge,
+            ],
             Step::Limit(_) | Step::Lock(_) | Step::Write(_) | Step::Recursive { .. } => [false; 2],
             _ => [is_drained; 2],
         };
@@ -201,9 +204,7 @@ impl Planner<'_> {
             match &node.step {
                 Step::Scan(scan) if is_one_range(&scan.access) => break,
                 Step::Filter(_) | Step::Project(_) => {}
-                Step::Join(join)
-                    if !join.is_merge && !join.kind.yields_leftovers() =>
-                {
+                Step::Join(join) if !join.is_merge && !join.kind.yields_leftovers() => {
                     work -= join.hash.as_ref().map_or(0.0, |_| {
                         node.estimate.startup - node.inputs[0].estimate.startup
                     });

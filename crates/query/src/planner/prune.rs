@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use siding_values::{Expr, ExprKind};
 
+use super::Planner;
 use super::defer::{choice, is_long};
 use super::parallel::WORK_MIN;
-use super::Planner;
 use crate::plan::{Node, Plan, Slot, SlotInfo, Slots, Step, Subquery, SubqueryKind, add_reads};
 
 /// The queries that have frames of their own, and that are yet to be pruned.

@@ -10,8 +10,8 @@ use siding_values::{Category, Context, Expr, ExprKind, Value, Volatility};
 
 use super::statistics::is_known_early;
 use crate::plan::{
-    CommonTable, FIRST_HOISTED, JoinKind, Node, Plan, Step, Subquery, SubqueryKind, is_volatile, reads_any,
-    substitute,
+    CommonTable, FIRST_HOISTED, JoinKind, Node, Plan, Step, Subquery, SubqueryKind, is_volatile,
+    reads_any, substitute,
 };
 
 /// How many subqueries of one WHERE become joins. Each makes the plan taller.

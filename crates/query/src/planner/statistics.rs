@@ -174,7 +174,10 @@ impl<'a> Facts<'a> {
         // A sampled row that is damaged must not fail a statement that does not need it.
         let read = || self.snapshot.sample(table, size).ok().flatten();
         let mut samples = self.samples.borrow_mut();
-        samples.entry((table.oid, size)).or_insert_with(read).clone()
+        samples
+            .entry((table.oid, size))
+            .or_insert_with(read)
+            .clone()
     }
 
     fn value(&self, expr: &Expr) -> Option<Value> {

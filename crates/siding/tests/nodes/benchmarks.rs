@@ -502,6 +502,34 @@ fn writes_leave_the_rows_that_postgresql_has() {
     bench::writes(&options(0.01, 0.01), &own).unwrap();
 }
 
+const TABLET: bench::TabletOptions = bench::TabletOptions {
+    cache_mb: 64,
+    limit: 600,
+};
+
+#[test]
+fn chores_leave_the_rows_that_postgresql_has() {
+    bench::chores(&options(0.005, 0.005), &TABLET).unwrap();
+}
+
+#[test]
+fn a_standard_suite_fails_for_a_wrong_answer() {
+    let folder = tempfile::tempdir().unwrap();
+    let write = |name, text| std::fs::write(folder.path().join(name), text).unwrap();
+    write("schema.sql", "CREATE TABLE t (n int PRIMARY KEY)");
+    write("t.csv", "1\n2\n");
+    write("q1.sql", "SELECT sum(n) FROM t");
+    let own = bench::StandardOptions {
+        suite: vec![folder.path().into()],
+        rounds: 1,
+        tablet: TABLET,
+    };
+    bench::standard(&options(1.0, 1.0), &own).unwrap();
+    write("q2.sql", "SELECT current_user FROM t");
+    let error = bench::standard(&options(1.0, 1.0), &own).unwrap_err();
+    assert!(format!("{error:#}").contains("wrong answer"), "{error:#}");
+}
+
 #[test]
 fn the_baselines_deliver_every_change() {
     let link = siding_fleet::Profile::YARD;

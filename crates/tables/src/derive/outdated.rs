@@ -41,7 +41,8 @@ pub(super) fn find(
 ) -> Option<Outdated> {
     let (keys, old_keys) = (key_signatures(now, new), key_signatures(earlier, old));
     // A key that gives rows their scope goes on doing so when it is dropped, and its children must then be noted.
-    let has_no_new_key = keys == old_keys || keys.is_subset(&old_keys) && scopes::keys(new).next().is_none();
+    let has_no_new_key =
+        keys == old_keys || keys.is_subset(&old_keys) && scopes::keys(new).next().is_none();
     if !has_no_new_key || differs_in_kind((earlier, old), (now, new)) {
         return None;
     }
@@ -64,11 +65,14 @@ fn new_rules<'a>(old: &Table, new: &'a Table) -> Option<NewRules<'a>> {
     let is_plain = |column: &Column| column.generated.is_none() && !column.has_been_sum();
     for (position, was) in old.columns.iter().enumerate() {
         let is = new.columns.get(position).filter(|it| it.oid == was.oid)?;
-        let reads_alike = is.signature(&new.columns) == was.signature(&old.columns) || is.is_widening_of(was);
+        let reads_alike =
+            is.signature(&new.columns) == was.signature(&old.columns) || is.is_widening_of(was);
         if !reads_alike || is.merge != was.merge || (is.not_null > was.not_null && !is_plain(is)) {
             return None;
         }
-        rules.not_null.extend((is.not_null > was.not_null).then_some(position));
+        rules
+            .not_null
+            .extend((is.not_null > was.not_null).then_some(position));
     }
     let old_checks = old.layout.checks.iter();
     let old_checks = BTreeSet::from_iter(old_checks.flat_map(|it| check_signatures(old, it)));
@@ -88,14 +92,19 @@ fn new_rules<'a>(old: &Table, new: &'a Table) -> Option<NewRules<'a>> {
 fn dropped_indexes((earlier, old): (&Catalog, &Table), new: &Table) -> Option<Vec<Vec<u8>>> {
     // It is only called once all columns are known to read alike.
     let has_same_keys = |was: &Index, is: &Index| {
-        (was.unique, was.nulls_not_distinct, &was.keys) == (is.unique, is.nulls_not_distinct, &is.keys)
+        (was.unique, was.nulls_not_distinct, &was.keys)
+            == (is.unique, is.nulls_not_distinct, &is.keys)
             && [was, is].iter().all(|index| {
-                index.expressions().next().is_none() && !index.is_inverted() && !index.is_exclusion()
+                index.expressions().next().is_none()
+                    && !index.is_inverted()
+                    && !index.is_exclusion()
             })
     };
     for index in &new.indexes {
         let was = old.indexes.iter().find(|it| it.oid == index.oid)?;
-        if old.index_signature(index.oid) != new.index_signature(index.oid) && !has_same_keys(was, index) {
+        if old.index_signature(index.oid) != new.index_signature(index.oid)
+            && !has_same_keys(was, index)
+        {
             return None;
         }
     }
@@ -150,8 +159,11 @@ impl NewRules<'_> {
     }
 
     fn are_met_by(&self, row: &[Value]) -> bool {
-        let is_met = |part| evaluate(part, row, &NoSession).is_ok_and(|it| it.as_bool() != Some(false));
-        self.not_null.iter().all(|position| !row[*position].is_null())
+        let is_met =
+            |part| evaluate(part, row, &NoSession).is_ok_and(|it| it.as_bool() != Some(false));
+        self.not_null
+            .iter()
+            .all(|position| !row[*position].is_null())
             && self.checks.iter().flat_map(|it| &it.parts).all(is_met)
     }
 }

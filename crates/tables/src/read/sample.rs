@@ -256,7 +256,8 @@ impl Snapshot {
             && (1..=size.rows() as u64).contains(&rows)
             && self.rough_rows(table) == rows;
         let is_large = rows >= u64::from(ONE_IN) * ROWS_MIN as u64;
-        let Some(database) = (self.reader.database.as_ref()).filter(|_| is_large || is_whole) else {
+        let Some(database) = (self.reader.database.as_ref()).filter(|_| is_large || is_whole)
+        else {
             return Ok(None);
         };
         let edition = match is_whole {
@@ -264,7 +265,8 @@ impl Snapshot {
             false => self.stored.edition(table.oid.to_be_bytes()),
         };
         let known = database.samples().0.lock().get(&(table.oid, size)).cloned();
-        let known = known.filter(|(_, it)| Arc::ptr_eq(&it.table, table) && it.is_whole == is_whole);
+        let known =
+            known.filter(|(_, it)| Arc::ptr_eq(&it.table, table) && it.is_whole == is_whole);
         let sample = match known {
             Some((known, sample)) if known.is_some() && known == edition => sample,
             known => {
@@ -272,7 +274,9 @@ impl Snapshot {
                     true => Sample::read_whole(self, table)?,
                     false => Sample::read(self, table, size, known.map(|(_, sample)| sample))?,
                 };
-                database.samples().keep(size, (edition, Arc::clone(&sample)));
+                database
+                    .samples()
+                    .keep(size, (edition, Arc::clone(&sample)));
                 sample
             }
         };

@@ -287,7 +287,8 @@ impl Scan {
     /// The same, and much quicker if that row is the last that `other` gave.
     #[inline]
     pub fn read_beside(&mut self, other: &Self, id: RowId, row: &mut [Value]) -> Result<()> {
-        let is_own = |log: &Arc<Mutex<TableWrites>>| log.lock().get(id, self.snapshot.tick).is_some();
+        let is_own =
+            |log: &Arc<Mutex<TableWrites>>| log.lock().get(id, self.snapshot.tick).is_some();
         if matches!(other.source, Source::Table(_))
             && other.table.oid == self.table.oid
             && !self.log.as_ref().is_some_and(is_own)

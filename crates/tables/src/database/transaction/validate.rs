@@ -209,7 +209,8 @@ impl Transaction {
             (Rule::Unique(oid), &table.layout.indexes[place].inputs),
             |_, row| {
                 index.evaluate(row)?;
-                if index.key(row, &mut key) == Membership::Exclusive && !seen.insert(key_hash(&key)) {
+                if index.key(row, &mut key) == Membership::Exclusive && !seen.insert(key_hash(&key))
+                {
                     return Err(Violation { catalog, table }.existing_duplicate(index, row));
                 }
                 Ok(())
