@@ -113,6 +113,8 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [The syntax tree](parser.md)
 - [Values, functions and their encodings](values.md)
 - [The planner and the executor](query-engine.md)
+- [Large queries on a tablet](large-queries.md)
+- [Migrations that do less](light-migrations.md)
 - [Limits on memory](memory-limits.md)
 - [Statements that outgrow memory](spilling.md)
 - [Collations](collations.md)
