@@ -526,7 +526,7 @@ fn a_standard_suite_fails_for_a_wrong_answer() {
     };
     bench::standard(&options(1.0, 1.0), &own).unwrap();
     write("q2.sql", "SELECT current_user FROM t");
-    let error = bench::standard(&options(1.0, 1.0), &own).unwrap_err();
+    let error = bench::standard(&options(1.0, 1.0), &own).err().unwrap();
     assert!(format!("{error:#}").contains("wrong answer"), "{error:#}");
 }
 
