@@ -1,8 +1,10 @@
 //! Facts about the machine, and the limits that this process runs under.
 
 use std::path::Path;
+use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
+use rustix::time::{ClockId, clock_gettime};
 
 pub use super::slices::LongSlices;
 
@@ -25,8 +27,13 @@ pub fn boot_id() -> Option<u128> {
 /// Time since some moment, in steps of up to 20 ms. It is several times quicker to read than an `Instant`.
 #[inline]
 pub fn rough_milliseconds() -> u64 {
-    let now = rustix::time::clock_gettime(rustix::time::ClockId::MonotonicCoarse);
+    let now = clock_gettime(ClockId::MonotonicCoarse);
     now.tv_sec as u64 * 1000 + now.tv_nsec as u64 / 1_000_000
+}
+
+/// The time since the [boot](boot_id), sleep included. Nobody can set it.
+pub fn uptime() -> Option<Duration> {
+    clock_gettime(ClockId::Boottime).try_into().ok()
 }
 
 /// How many files and sockets the process may have open.

@@ -32,6 +32,11 @@ pub fn rough_milliseconds() -> u64 {
     unsafe { GetTickCount64() }
 }
 
+/// It is of no use without a [`boot_id`].
+pub fn uptime() -> Option<std::time::Duration> {
+    None
+}
+
 pub fn open_file_limit() -> Option<u64> {
     None
 }
