@@ -51,11 +51,13 @@ impl PartialEq for OtherColumn {
 /// To be in a sample fewer times than this is chance.
 const TELLING_COUNT: usize = 4;
 
+type Samples = BTreeMap<(Oid, SampleSize), Option<Arc<Sample>>>;
+
 /// The data and the parameters of one run of a statement.
 pub struct Facts<'a> {
     snapshot: &'a Snapshot,
     context: &'a dyn Context,
-    samples: RefCell<BTreeMap<(Oid, SampleSize), Option<Arc<Sample>>>>,
+    samples: RefCell<Samples>,
     /// Whether some rows are hidden from the statement, so that its plan must not tell which values are common.
     pub hides_rows: bool,
 }

@@ -67,12 +67,11 @@ fn new_rules<'a>(old: &Table, new: &'a Table) -> Option<NewRules<'a>> {
         let is = new.columns.get(position).filter(|it| it.oid == was.oid)?;
         let reads_alike =
             is.signature(&new.columns) == was.signature(&old.columns) || is.is_widening_of(was);
-        if !reads_alike || is.merge != was.merge || (is.not_null > was.not_null && !is_plain(is)) {
+        let gains_not_null = is.not_null && !was.not_null;
+        if !reads_alike || is.merge != was.merge || (gains_not_null && !is_plain(is)) {
             return None;
         }
-        rules
-            .not_null
-            .extend((is.not_null > was.not_null).then_some(position));
+        rules.not_null.extend(gains_not_null.then_some(position));
     }
     let old_checks = old.layout.checks.iter();
     let old_checks = BTreeSet::from_iter(old_checks.flat_map(|it| check_signatures(old, it)));
