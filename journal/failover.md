@@ -41,3 +41,8 @@ Both uploaded 9.5 MB, of which four mates' shares are 37 to 38. The three parts 
 
 The survivor has relays only of what the other passed on before merging it. What comes later, as steps of that depot's backlog, it must read and encode for its tablets.
 To keep those as relays too, it would have to find their moves, which it now takes on the other depot's word.
+
+## A check that was too strict
+
+These changes gave seed 8 of `settled_late` a new path, on which a deleted row did not list an update. The simulation takes no row locks, so one node had two undecided strict transactions on that row, with one edit number.
+The delete had seen the second, and so ended the first. The check of living rows already allowed for such pairs. That of deleted rows now does too.

@@ -42,3 +42,8 @@ We first let two seconds' worth be in flight. The large step then began at the s
 ## What is left
 
 Twice the speed of SQLite's patchsets would be 7.0 s. The bytes and the three round trips come to 6.7, and a probe is awaited for 0.4 on average. So that takes fewer bytes, or a shorter greeting.
+
+## Brought back
+
+The lead-in before any receipt and the short last step were [taken out](after-0.4.0.md) and are back. So is the rule that a slow link's steps go by no more than the transport's rate ([steps.md](steps.md)).
+That a step puts compaction off is not, since it saved no CPU. Nor are relays without cuts, which serve only a depot whose disk has no room for cuts.

@@ -117,3 +117,21 @@ The link floor of `week-end` was 49 to 51 s. Each row is one run.
 | `30ce4bb`, 23: packed, and repacked afterwards | **61.3 s** | **63.3 s** | **672 s** | **74 s** | 17, 29 ms |
 | `8aec007`, 23, with a profiler running | **61.2 s** | **64.2 s** | **519 s** | **56 s** | 18, 36 ms |
 | `8aec007`, 24, on those other machines | **61.5 s** | 56.7 s | 488 s | **57 s** | 15, 32 ms |
+
+## What a weak tablet does first, and what the depot was reading
+
+At full size with half a core, uploads ended only after 27 to 37 s, and a fifth of the depot's CPU was its sessions reading RocksDB.
+
+**Own rows first.** A tablet merged each of its mates' first small steps by itself while it was encoding its own large one, for which seven links were waiting. It now begins no large merge while it encodes (`apply/rush.rs`), and those steps go in one merge.
+These are the seconds from link-up until the depot had the large steps, with `week-end --regions 1 --scale 0.4 --table-scale 0.01 --link-scale 0.4 --weak 0.3 --seed 8`, run in turn on four cores and stopped there. The link needs about 7.5 s.
+
+| | the first | the last |
+| --- | --- | --- |
+| Before | 11.9, 11.7 | 14.9, 15.0 |
+| With this and [the pacing](return.md#brought-back) | 8.7, 9.1 | 11.1, 11.2 (of seven that the log's filter found) |
+
+Those tablets were short of CPU to the end, so the slowest was no sooner: 72 s before and 76 s after, the second beside other work. It pays only once a tablet can keep up with its link.
+
+**Heads.** We first took the depot's reads for rows that had missed their relays, and then for the count of features. But relays carried 99% of that run, and the count is in memory.
+Call graphs with 75 small tablets showed look-ups of heads, in three quarters of the samples that read a key. Each commit of `--stall` emptied the cache of positions, and the judge and every session then read each staged lane again.
+`staging/positions.rs` now keeps those that have not changed. The gain shows only with the files of a full-size run, and was not measured.

@@ -16,6 +16,7 @@ pub(crate) mod late_edits;
 pub(crate) mod moves;
 pub(crate) mod payload;
 pub(crate) mod peer_heads;
+pub(crate) mod positions;
 pub(crate) mod recovery;
 pub(crate) mod refusal;
 pub(crate) mod retained;

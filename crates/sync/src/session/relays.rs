@@ -1,20 +1,20 @@
 //! One sender's side of the relays (`fanout/relay.rs`): those that its peer has yet to be sent, and the sending of one.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use siding_store::{Error as StoreError, NodeId, ScopeSet, Seq, Snapshot};
+use siding_store::{Error as StoreError, NodeId, ScopeSet, Seq, Snapshot, Store};
 
 use crate::error::Result;
 use crate::fanout::relay::{Relay, Relays};
 use crate::proto::frame::Frame;
 use crate::proto::manifest::{Lane, Manifest, Span};
-use crate::reconcile::sets::{is_within, position};
+use crate::reconcile::sets::is_within;
 use crate::session::shortening::Shortening;
 use crate::staging::files::OpenFile;
+use crate::staging::positions::Positions;
 use crate::staging::retained::{Retained, Serial};
 
 /// A relay with its frames, and the spans of it that the peer has yet to be sent.
@@ -30,6 +30,7 @@ pub(crate) struct RelayQueue {
     is_in_crowd: bool,
     /// How far those that were passed on have taken each lane.
     passed_on: BTreeMap<Lane, Seq>,
+    positions: Positions,
 }
 
 impl RelayQueue {
@@ -52,13 +53,26 @@ impl RelayQueue {
         relays.any(|relay| relay.is_applied() || relay.sequence > basis.sequence())
     }
 
+    fn move_to(&mut self, store: &Store, snapshot: &Snapshot) {
+        if self.waiting.is_empty() {
+            self.positions = Positions::default();
+        } else if !self.positions.are_of(snapshot) {
+            self.positions = self.positions.carried_to(snapshot, store);
+        }
+    }
+
     /// Takes those that are applied in `snapshot`.
-    pub(crate) fn take_applied(&mut self, snapshot: &Snapshot) -> Result<Vec<Arc<Relay>>> {
-        let (mut applied, mut positions) = (Vec::new(), Positions::of(snapshot));
+    pub(crate) fn take_applied(
+        &mut self,
+        store: &Store,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<Arc<Relay>>> {
+        self.move_to(store, snapshot);
+        let mut applied = Vec::new();
         for relay in std::mem::take(&mut self.waiting) {
             let mut is_applied = true;
             for span in relay.spans() {
-                is_applied &= positions.get(span.lane)? >= span.to;
+                is_applied &= self.positions.get(snapshot, span.lane)? >= span.to;
             }
             if is_applied {
                 applied.push(relay);
@@ -73,23 +87,37 @@ impl RelayQueue {
     /// that. It then counts among those, so that later batches leave it out.
     pub(crate) fn take_early(
         &mut self,
+        store: &Store,
         sent: (&Snapshot, &ScopeSet),
         beyond: &mut BTreeMap<Lane, Seq>,
     ) -> Result<Option<EarlyRelay>> {
-        let next = find_early(&self.waiting, |_| self.is_in_crowd, sent, beyond)?;
+        self.move_to(store, sent.0);
+        let next = find_early(
+            &self.waiting,
+            |_| self.is_in_crowd,
+            (sent, &self.positions),
+            beyond,
+        )?;
         Ok(next.map(|(index, file, spans)| ((self.waiting.remove(index), file), spans)))
     }
 
     /// The same for one that is to be passed on to a depot. Later batches do not leave it out, since the peer need not keep it.
     pub(crate) fn next_to_pass_on(
         &mut self,
+        store: &Store,
         sent: (&Snapshot, &ScopeSet),
     ) -> Result<Option<EarlyRelay>> {
         if self.waiting.is_empty() {
             self.passed_on.clear();
         }
         let is_due = |relay: &Relay| relay.is_first_hand() && !relay.is_applied();
-        let next = find_early(&self.waiting, is_due, sent, &mut self.passed_on)?;
+        self.move_to(store, sent.0);
+        let next = find_early(
+            &self.waiting,
+            is_due,
+            (sent, &self.positions),
+            &mut self.passed_on,
+        )?;
         Ok(next.map(|(index, file, spans)| ((self.waiting[index].clone(), file), spans)))
     }
 }
@@ -98,16 +126,15 @@ impl RelayQueue {
 fn find_early(
     relays: &[Arc<Relay>],
     wanted: impl Fn(&Relay) -> bool,
-    (basis, scopes): (&Snapshot, &ScopeSet),
+    ((basis, scopes), positions): ((&Snapshot, &ScopeSet), &Positions),
     beyond: &mut BTreeMap<Lane, Seq>,
 ) -> Result<Option<(usize, OpenFile, Vec<Span>)>> {
-    let mut positions = Positions::of(basis);
     'relays: for (index, relay) in relays.iter().enumerate() {
         if !wanted(relay) || relay.sequence > basis.sequence() || !relay.blobs.is_empty() {
             continue;
         }
-        let mut sent = |lane| {
-            let position = positions.get(lane)?;
+        let sent = |lane| {
+            let position = positions.get(basis, lane)?;
             Result::<Seq>::Ok(position.max(beyond.get(&lane).copied().unwrap_or(0)))
         };
         // The peer must lack some of it, and have all that comes before it.
@@ -134,28 +161,6 @@ fn find_early(
         }
     }
     Ok(None)
-}
-
-/// Reads each lane of a snapshot once.
-struct Positions<'a> {
-    snapshot: &'a Snapshot,
-    known: BTreeMap<Lane, Seq>,
-}
-
-impl<'a> Positions<'a> {
-    fn of(snapshot: &'a Snapshot) -> Self {
-        Self {
-            snapshot,
-            known: BTreeMap::new(),
-        }
-    }
-
-    fn get(&mut self, lane: Lane) -> Result<Seq> {
-        Ok(match self.known.entry(lane) {
-            Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(slot) => *slot.insert(position(self.snapshot, lane)?),
-        })
-    }
 }
 
 /// The frames of a relay that are yet to be sent.

@@ -18,10 +18,11 @@ use crate::proto::manifest::Manifest;
 use crate::staging::called_off::CalledOff;
 use crate::staging::files::{HOLDS_INBOX_LOCK, StagingFile, assert_unlocked};
 use crate::staging::payload::Payload;
+use crate::staging::positions::Positions;
 use crate::staging::transfer::{
     Addition, Blocker, Timing, Transfer, TransferHandle, TransferId, TransferState, Transfers,
 };
-use crate::staging::view::{InboxView, PositionCache};
+use crate::staging::view::InboxView;
 
 /// The rows of a transfer that has waited this long are kept only in its file.
 const SHELVE_AFTER: Duration = Duration::from_secs(120);
@@ -230,8 +231,8 @@ pub(crate) struct Inbox {
     /// The peers' dots whose transactions were applied early. To forget them only has them sent
     /// again.
     pub early: DotSet,
-    /// For the snapshot of this sequence.
-    positions: (u64, PositionCache),
+    /// Of the latest view.
+    positions: Arc<Positions>,
     /// These are freed when the lock is released.
     dead_payloads: Vec<Payload>,
     shelved_items: Vec<Batch>,
@@ -241,8 +242,8 @@ impl Inbox {
     /// The transfers and the store as they are now.
     pub(crate) fn view(&mut self, store: &Store) -> InboxView {
         let snapshot = store.snapshot();
-        if self.positions.0 != snapshot.sequence() {
-            self.positions = (snapshot.sequence(), PositionCache::default());
+        if !self.positions.are_of(&snapshot) {
+            self.positions = Arc::new(self.positions.carried_to(&snapshot, store));
         }
         self.called_off.forget_outdated(&snapshot);
         InboxView {
@@ -253,7 +254,7 @@ impl Inbox {
             hidden_scopes: snapshot.hidden_scopes().clone(),
             snapshot,
             epoch: self.epoch,
-            positions: self.positions.1.clone(),
+            positions: self.positions.clone(),
         }
     }
 

@@ -3,25 +3,17 @@
 //! Whoever compares transfers with the store does so on a view, since reading a head can wait for
 //! the disk, and every session needs the inbox's lock.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use siding_store::{BorderView, ScopeId, ScopeSet, Seq, Snapshot, without_hidden};
 
 use crate::error::Result;
 use crate::proto::manifest::{Cursor, Lane};
 use crate::proto::message::Staged;
-use crate::reconcile::sets::position;
 use crate::staging::called_off::CalledOff;
+use crate::staging::positions::Positions;
 use crate::staging::transfer::{Transfer, Transfers};
-
-/// A first copy can name millions of lanes, which are not worth their memory afterwards.
-const MAX_CACHED_LANES: usize = 1 << 16;
-
-/// The positions that have been read from one snapshot. While a partition heals, dozens of
-/// manifests name the same few thousand lanes, and they are judged again at every frame.
-pub(super) type PositionCache = Arc<Mutex<HashMap<Lane, Seq>>>;
 
 /// A transfer that was applied before this moment is in `snapshot`. Any other that had begun and
 /// was not lost is in `transfers`.
@@ -36,7 +28,7 @@ pub(crate) struct InboxView {
     pub hidden_scopes: BTreeSet<ScopeId>,
     /// See [`Inbox::epoch`](super::inbox::Inbox::epoch).
     pub epoch: u64,
-    pub(super) positions: PositionCache,
+    pub(super) positions: Arc<Positions>,
 }
 
 impl InboxView {
@@ -50,16 +42,7 @@ impl InboxView {
 
     /// How far the snapshot covers a lane.
     pub(crate) fn applied(&self, lane: Lane) -> Result<Seq> {
-        let mut cache = self.positions.lock();
-        if let Some(known) = cache.get(&lane) {
-            return Ok(*known);
-        }
-        if cache.len() >= MAX_CACHED_LANES {
-            *cache = HashMap::new();
-        }
-        let applied = position(&self.snapshot, lane)?;
-        cache.insert(lane, applied);
-        Ok(applied)
+        self.positions.get(&self.snapshot, lane)
     }
 
     /// Whether `transfer` is interrupted, and has rows, and all of them have been applied.

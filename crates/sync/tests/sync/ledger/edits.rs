@@ -174,6 +174,11 @@ impl Ledger {
         None
     }
 
+    /// Whether either of this transaction and another may have replaced the other's value in the row.
+    pub(super) fn overlaps(&self, key: RowKey, number: u64) -> bool {
+        self.edits.overlapping.contains(&(key, number))
+    }
+
     /// A node that has every write lists exactly the lost values. Returns how many those are.
     pub fn assert_lost_values_are_listed(&self, snapshot: &Snapshot) -> usize {
         let committed = self.committed_numbers();
@@ -185,8 +190,7 @@ impl Ledger {
         }
         let listed = self.listed_updates(snapshot, &ScopeSet::Everything);
         for (given @ (key, column, number, is_repeat), value) in &self.edits.given {
-            let is_unclear =
-                self.damaged.contains(key) || self.edits.overlapping.contains(&(*key, *number));
+            let is_unclear = self.damaged.contains(key) || self.overlaps(*key, *number);
             if !committed.contains(number) || is_unclear {
                 continue;
             }
