@@ -46,3 +46,8 @@ To keep those as relays too, it would have to find their moves, which it now tak
 
 These changes gave seed 8 of `settled_late` a new path, on which a deleted row did not list an update. The simulation takes no row locks, so one node had two undecided strict transactions on that row, with one edit number.
 The delete had seen the second, and so ended the first. The check of living rows already allowed for such pairs. That of deleted rows now does too.
+
+## A held batch that nobody passed on
+
+Seed 28 of `hidden_scopes` took a new path too, and two tablets' work never reached the depot. The node between them held back an answer that had overtaken other batches, and later rounds left out what that answer had.
+But an answer is never passed on, so nothing that rested on it could be. A round no longer counts on an answer that is held back. It still counts on an interrupted one, which could end the same way. That was not reproduced.

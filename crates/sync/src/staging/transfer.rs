@@ -764,7 +764,10 @@ impl Transfers {
     pub(crate) fn may_be_counted_on(&self, transfer: &Transfer, peer: NodeId) -> bool {
         // The row that its merge would have fetched may be one that its sender has lost, behind its heads.
         let may_lack_a_row = transfer.was_called_off && !transfer.is_from_depot;
+        // It is never passed on, and so neither could a batch be that rested on it.
+        let is_held_answer = transfer.manifest.overtakes && transfer.is_held_back();
         !transfer.manifest.is_passed_on()
+            && !is_held_answer
             && !transfer.is_stranded
             && transfer.loss != Some(Blocker::MendedLoss)
             && (transfer.peer == peer || !(may_lack_a_row || self.may_never_end(transfer)))
