@@ -228,7 +228,11 @@ impl Engine {
 
     /// Converts an error of the database, and takes notice if it means damage.
     pub(crate) fn failure(&self, error: rocksdb::Error) -> Error {
-        let error = from_rocksdb(error);
+        self.note(from_rocksdb(error))
+    }
+
+    /// Takes notice if `error` means damage, and hands it back.
+    pub(crate) fn note(&self, error: Error) -> Error {
         if !matches!(error, Error::Damaged(_)) {
             return error;
         }
