@@ -11,7 +11,6 @@ pub(crate) mod log_files;
 pub(crate) mod own_heads;
 pub(crate) mod packed;
 pub(crate) mod parking;
-pub(crate) mod segment_files;
 mod side_sync;
 pub(crate) mod table_file;
 pub(crate) mod tuning;

@@ -13,6 +13,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashSet};
+use std::fs;
 use std::path::Path;
 
 use siding_crdt::bytes::Reader;
@@ -24,7 +25,6 @@ use crate::packs::{MARKER, Window};
 use crate::read::packed_rows::unpack_each;
 use crate::read::ranges::{decode_head, head_key};
 use crate::rocks::collected_places::CollectedPlaces;
-use crate::rocks::data_directory::numbered_files;
 use crate::rocks::file_list::{Edit, ListedFile, table_name};
 use crate::rocks::log_files::{
     is_list_damaged, logs, read_around_bad_sectors, sound_end, sound_writes,
@@ -710,6 +710,19 @@ impl FileList {
         self.files
             .extend(edit.added.into_iter().map(|file| (file.number, file)));
     }
+}
+
+/// The numbers of the files in `rows` whose names are `prefix`, a number and `suffix`.
+fn numbered_files(rows: &Path, prefix: &str, suffix: &str) -> Result<BTreeSet<u64>> {
+    let mut numbers = BTreeSet::new();
+    for entry in fs::read_dir(rows)? {
+        let name = entry?.file_name();
+        let digits = name
+            .to_str()
+            .and_then(|name| name.strip_prefix(prefix)?.strip_suffix(suffix));
+        numbers.extend(digits.and_then(|digits| digits.parse::<u64>().ok()));
+    }
+    Ok(numbers)
 }
 
 /// The changes of one write to the log, each of which is `| kind: 1 | key | value, unless it deletes |`.

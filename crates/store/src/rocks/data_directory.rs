@@ -5,13 +5,12 @@
 //! LOCK       locked while a node has the folder open
 //! blobs/     large values, a file for each
 //! node.key   the node's private key, for its owner's eyes only. The database has it too, so either can be lost.
-//! rows/      RocksDB, and the segments (`segment_files.rs`)
+//! rows/      RocksDB, and the segments (`segments/file.rs`)
 //! scratch/   files that a publish is working on; emptied at every start
 //! ```
 //!
 //! The layers above keep files of their own beside these, and so do `repair/salvage.rs` and `start/upgrade.rs`.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -194,19 +193,6 @@ fn read_small_file(path: &Path) -> Result<Option<Vec<u8>>> {
         Err(error) if is_bad_sector(&error) => Ok(Some(Vec::new())),
         Err(error) => Err(Error::Io(format!("{}: {error}", path.display()))),
     }
-}
-
-/// The numbers of the files in `rows` whose names are `prefix`, a number and `suffix`.
-pub(crate) fn numbered_files(rows: &Path, prefix: &str, suffix: &str) -> Result<BTreeSet<u64>> {
-    let mut numbers = BTreeSet::new();
-    for entry in fs::read_dir(rows)? {
-        let name = entry?.file_name();
-        let digits = name
-            .to_str()
-            .and_then(|name| name.strip_prefix(prefix)?.strip_suffix(suffix));
-        numbers.extend(digits.and_then(|digits| digits.parse::<u64>().ok()));
-    }
-    Ok(numbers)
 }
 
 /// Whether opening this folder would upgrade it, from which there is no way back.

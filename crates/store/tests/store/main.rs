@@ -15,3 +15,4 @@ mod own_records;
 mod packs;
 mod pages;
 mod publishing;
+mod random_work;

@@ -110,6 +110,21 @@ impl Node {
         node
     }
 
+    /// A depot whose clock stands still, and whose ids follow from `seed`.
+    pub fn repeatable(seed: u64, small_rows: usize) -> Self {
+        let options = Options {
+            cache_bytes: 1 << 20,
+            threads: 3,
+            small_rows,
+            clock: Arc::new(|| 1_800_000_000_000_000),
+            seed: Some(seed),
+            ..Options::default()
+        };
+        let node = Self::open(tempfile::tempdir().unwrap(), options);
+        node.store.enrol(FLEET, ScopeSet::Everything).unwrap();
+        node
+    }
+
     pub fn depot() -> Self {
         Self::new(ScopeSet::Everything, 512)
     }
@@ -133,14 +148,14 @@ impl Node {
         Self::open(self.folder, options)
     }
 
-    fn open(folder: TempDir, options: Options) -> Self {
+    fn open(folder: TempDir, mut options: Options) -> Self {
         let skew = Arc::new(AtomicI64::new(0));
         let ahead = skew.clone();
         let clock = move || system_clock().saturating_add_signed(ahead.load(Ordering::Relaxed));
-        let options = Options {
-            clock: Arc::new(clock),
-            ..options
-        };
+        match &mut options.seed {
+            Some(seed) => *seed += 1 << 32,
+            None => options.clock = Arc::new(clock),
+        }
         let breakpoint = Arc::new(Breakpoint::default());
         let schema = Arc::new(Indexed(BTreeSet::new(), breakpoint.clone()));
         Self {
@@ -300,4 +315,11 @@ pub fn index_len(snapshot: &Snapshot, prefix: &[u8]) -> usize {
         .entries(prefix, prefix_end(prefix).as_deref(), Direction::Forward)
         .decoded(|_, _| Ok(()))
         .count()
+}
+
+/// The seeds in `SIDING_SEEDS`, or else this many.
+pub fn seeds_or(count: u64) -> std::ops::Range<u64> {
+    let range = std::env::var("SIDING_SEEDS").unwrap_or(format!("0..{count}"));
+    let (first, end) = range.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
 }

@@ -1,0 +1,238 @@
+//! The life of a segment's file, which lies among RocksDB's in `rows/`.
+//!
+//! ```text
+//! NUMBER-RANK.new            being written
+//! NUMBER-RANK-SEQUENCE.seg   whole, and renamed just before the write that lists it
+//! ```
+//!
+//! Only the list says whether a file is a part of the database. One that is not on it is deleted when its last reader lets
+//! go, or else by the next start. A start finds a file under either name, so the renaming needs no fsync.
+//!
+//! The names are for a salvage that has lost the list. SEQUENCE is RocksDB's number of the last change before the file's
+//! rows came, so it tells which loose keys are older, and whether the file was ever listed.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::Mutex;
+use siding_disk::{Error, Result, check_scratch_room};
+use siding_platform::files::{FileExt, is_bad_sector, sync_directory};
+
+#[derive(Clone, Copy)]
+pub(crate) struct SegmentName {
+    pub(crate) number: u64,
+    pub(crate) rank: u64,
+    /// `None` while it is being written.
+    pub(crate) sequence: Option<u64>,
+}
+
+impl SegmentName {
+    /// Those of all segments' files in `rows`, listed or not, by their numbers.
+    pub(crate) fn all_in(rows: &Path) -> Result<BTreeMap<u64, Self>> {
+        let mut names = BTreeMap::new();
+        for entry in fs::read_dir(rows)? {
+            if let Some(name) = entry?.file_name().to_str().and_then(Self::parse) {
+                names.insert(name.number, name);
+            }
+        }
+        Ok(names)
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let (stem, extension) = name.split_once('.')?;
+        let numbers: Option<Vec<u64>> = stem.split('-').map(|it| it.parse().ok()).collect();
+        let (number, rank, sequence) = match (&numbers?[..], extension) {
+            (&[number, rank], "new") => (number, rank, None),
+            (&[number, rank, sequence], "seg") => (number, rank, Some(sequence)),
+            _ => return None,
+        };
+        Some(Self {
+            number,
+            rank,
+            sequence,
+        })
+    }
+
+    pub(crate) fn path_in(self, rows: &Path) -> PathBuf {
+        let Self { number, rank, .. } = self;
+        rows.join(match self.sequence {
+            None => format!("{number:06}-{rank}.new"),
+            Some(sequence) => format!("{number:06}-{rank}-{sequence}.seg"),
+        })
+    }
+}
+
+pub(crate) struct SegmentFolder {
+    rows: PathBuf,
+    /// The files that were there at the start, and that have not been asked for as [existing](Self::existing).
+    unlisted: Mutex<BTreeMap<u64, SegmentName>>,
+    next_number: AtomicU64,
+}
+
+impl SegmentFolder {
+    pub(crate) fn open(rows: &Path) -> Result<Arc<Self>> {
+        let names = SegmentName::all_in(rows)?;
+        let last = names.values().map(|it| it.number.max(it.rank)).max();
+        Ok(Arc::new(Self {
+            rows: rows.to_owned(),
+            unlisted: Mutex::new(names),
+            next_number: AtomicU64::new(last.unwrap_or(0).saturating_add(1)),
+        }))
+    }
+
+    /// Greater than the number and the rank of every file so far.
+    pub(crate) fn next_number(&self) -> u64 {
+        self.next_number.fetch_add(1, Relaxed)
+    }
+
+    pub(crate) fn create(self: &Arc<Self>, rank: u64) -> Result<Arc<SegmentFile>> {
+        check_scratch_room(&self.rows, 0, 0)?;
+        let name = SegmentName {
+            number: self.next_number(),
+            rank,
+            sequence: None,
+        };
+        let file = File::create_new(name.path_in(&self.rows))?;
+        Ok(self.wrap(name, file, false))
+    }
+
+    /// Opens a file that the list names, at the start.
+    pub(crate) fn existing(self: &Arc<Self>, number: u64) -> Result<Arc<SegmentFile>> {
+        let Some(name) = self.unlisted.lock().remove(&number) else {
+            let path = self.rows.join(format!("{number:06}-*.seg"));
+            return Err(damaged(&path, "is missing"));
+        };
+        let path = name.path_in(&self.rows);
+        let file = File::open(&path).map_err(|error| reading_failure(&path, error))?;
+        Ok(self.wrap(name, file, true))
+    }
+
+    fn wrap(self: &Arc<Self>, name: SegmentName, file: File, is_kept: bool) -> Arc<SegmentFile> {
+        Arc::new(SegmentFile {
+            rank: name.rank,
+            number: name.number,
+            sequence: Mutex::new(name.sequence),
+            folder: self.clone(),
+            file,
+            is_kept: AtomicBool::new(is_kept),
+        })
+    }
+
+    /// Deletes what a crash has left. Call it once every listed file has been opened, and before the first write.
+    pub(crate) fn remove_unlisted(&self) -> Result<()> {
+        let unlisted = std::mem::take(&mut *self.unlisted.lock());
+        for name in unlisted.values() {
+            fs::remove_file(name.path_in(&self.rows))?;
+        }
+        // A salvage takes a file for listed if any later change is there.
+        if !unlisted.is_empty() {
+            self.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Makes the files that have been created outlast a power cut, under one name or the other.
+    pub(crate) fn sync(&self) -> Result<()> {
+        Ok(sync_directory(&self.rows)?)
+    }
+}
+
+/// It is deleted when it is dropped, unless it is [kept](Self::set_kept).
+pub(crate) struct SegmentFile {
+    pub(crate) rank: u64,
+    pub(crate) number: u64,
+    sequence: Mutex<Option<u64>>,
+    folder: Arc<SegmentFolder>,
+    file: File,
+    is_kept: AtomicBool,
+}
+
+impl SegmentFile {
+    pub(crate) fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        check_scratch_room(&self.folder.rows, offset, bytes.len())?;
+        Ok(self.file.write_all_at(bytes, offset)?)
+    }
+
+    pub(crate) fn sync(&self) -> Result<()> {
+        Ok(self.file.sync_data()?)
+    }
+
+    pub(crate) fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<()> {
+        let read = self.file.read_exact_at(bytes, offset);
+        read.map_err(|error| reading_failure(&self.path(), error))
+    }
+
+    /// The error for bytes at `offset` that fail their checksum.
+    pub(crate) fn damage_at(&self, offset: u64) -> Error {
+        damaged(&self.path(), &format!("is spoilt at byte {offset}"))
+    }
+
+    /// Fails unless the file still has its name, and this `length`.
+    pub(crate) fn check_length(&self, length: u64) -> Result<()> {
+        let path = self.path();
+        let found = fs::metadata(&path).map_err(|error| reading_failure(&path, error))?;
+        if found.len() != length {
+            return Err(damaged(&path, "has the wrong length"));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn sequence(&self) -> Option<u64> {
+        *self.sequence.lock()
+    }
+
+    /// Gives it its lasting name, unless it has that.
+    pub(crate) fn name_after(&self, sequence: u64) -> Result<()> {
+        let mut current = self.sequence.lock();
+        if current.is_none() {
+            fs::rename(self.path_with(None), self.path_with(Some(sequence)))?;
+            *current = Some(sequence);
+        }
+        Ok(())
+    }
+
+    /// A file must be kept while the list on disk may name it.
+    pub(crate) fn set_kept(&self, is_kept: bool) {
+        self.is_kept.store(is_kept, Relaxed);
+    }
+
+    pub(crate) fn path(&self) -> PathBuf {
+        self.path_with(self.sequence())
+    }
+
+    fn path_with(&self, sequence: Option<u64>) -> PathBuf {
+        let name = SegmentName {
+            number: self.number,
+            rank: self.rank,
+            sequence,
+        };
+        name.path_in(&self.folder.rows)
+    }
+}
+
+impl Drop for SegmentFile {
+    fn drop(&mut self) {
+        if !*self.is_kept.get_mut() {
+            // If this fails, the next start deletes it.
+            _ = fs::remove_file(self.path());
+        }
+    }
+}
+
+fn damaged(path: &Path, fault: &str) -> Error {
+    Error::Damaged(format!("{} {fault}", path.display()))
+}
+
+fn reading_failure(path: &Path, error: io::Error) -> Error {
+    match error.kind() {
+        ErrorKind::NotFound => damaged(path, "is missing"),
+        ErrorKind::UnexpectedEof => damaged(path, "is cut short"),
+        _ if is_bad_sector(&error) => damaged(path, "has a bad sector"),
+        _ => Error::Io(format!("{}: {error}", path.display())),
+    }
+}
