@@ -148,11 +148,9 @@ impl Runner {
                 tables,
                 ..
             } => (self.check_names(tables), "ANALYZE"),
-            Statement::Vacuum { tables, .. } => (
-                self.check_outside_block("VACUUM")
-                    .and(self.check_names(tables)),
-                "VACUUM",
-            ),
+            Statement::Vacuum {
+                options, tables, ..
+            } => (self.vacuum(options, tables), "VACUUM"),
             Statement::Reindex { target, .. } => (self.reindex(target), "REINDEX"),
             // Every commit is on disk already.
             Statement::Checkpoint => (Ok(()), "CHECKPOINT"),
@@ -490,7 +488,16 @@ impl Runner {
         self.fire_postponed(false)
     }
 
-    /// All that VACUUM and ANALYZE have to do: the store compacts itself, and plans use only exact counts.
+    fn vacuum(&self, options: &[NamedOption], tables: &[(ast::Name, Vec<String>)]) -> Result<()> {
+        self.check_outside_block("VACUUM")?;
+        self.check_names(tables)?;
+        if crate::vacuum::is_full(options)? {
+            crate::vacuum::rewrite_files(self, tables)?;
+        }
+        Ok(())
+    }
+
+    /// All that a plain VACUUM and ANALYZE have to do: the store compacts itself, and plans use only exact counts.
     fn check_names(&self, tables: &[(ast::Name, Vec<String>)]) -> Result<()> {
         for (name, columns) in tables {
             let found = self

@@ -34,6 +34,7 @@ mod roles;
 mod runner;
 mod settings;
 mod statement;
+mod vacuum;
 
 // Built-in functions and relations.
 mod administration;

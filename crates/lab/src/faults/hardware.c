@@ -116,8 +116,8 @@ static int is_named(int file, const char *part) {
     return readlink(link, path, sizeof path - 1) > 0 && strstr(strrchr(path, '/') ?: path, part);
 }
 
-// Tables and the list of them are synced in the course of a large publish, a flush or a compaction.
-static int is_table_or_list(int file) { return is_named(file, ".sst") || is_named(file, "MANIFEST"); }
+// Tables, segments and the list of files are synced in the course of a large publish, a flush or a compaction.
+static int is_table_or_list(int file) { return is_named(file, ".sst") || is_named(file, ".new") || is_named(file, "MANIFEST"); }
 
 // How far a file has more than the zeros that are laid ahead of a log. Only the log's writer knows that. One who has it open
 // for reading syncs what an earlier run left, and one who appends the zeros is given no credit.

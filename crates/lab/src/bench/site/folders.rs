@@ -216,7 +216,7 @@ fn copy_folder(from: &Path, to: &Path) -> Result<()> {
             copy_folder(&source, &copy)?;
         } else if source
             .extension()
-            .is_some_and(|extension| extension == "sst")
+            .is_some_and(|extension| extension == "sst" || extension == "seg")
         {
             link_or_copy(&source, &copy)?;
         } else {
