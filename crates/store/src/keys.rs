@@ -5,8 +5,7 @@
 //! a | name                              blob's id      the same blobs as below, by a hash of their ids
 //! b | table | row | hash | length       is attachment  the blobs that cells refer to
 //! c | see `child`                       -              the rows that take their scope from a row; packed
-//! d | table | row                       document       visible rows that are loose
-//! d | table | window                    pack           the other visible rows, many to a key (`packs.rs`)
+//! d | table | row                       document       visible rows that are loose; the others are in segments (`segments.rs`)
 //! e | whatever the schema says          the same       index entries
 //! f | writer | table | row              -              rows that left the global scope, by who moved them
 //! g | table | row                       document       graves: rows that were deleted or moved away
@@ -21,6 +20,7 @@
 //! p | see `cuts.rs`                                   the heads of earlier snapshots, and the cells that only they have
 //! q | a, or b                           sequence       of the last urgent commit that was packed, and of the last of all
 //! q | p | number                        parcel         urgent transactions, kept as they are sent
+//! r | number                            listing        the segments (`segments/list.rs`)
 //! s | set | scope | level | start       summary        added up by RocksDB's merge operator
 //! t | table                             summary        the same; counts the table's visible rows
 //! u | +                                 summary        the same; counts the writes to the log
@@ -58,6 +58,7 @@ pub(crate) const SETTING: u8 = b'm';
 pub(crate) const NOTE: u8 = b'n';
 pub(crate) const OUTBOX: u8 = b'o';
 pub(crate) const CUTS: u8 = b'p';
+pub(crate) const SEGMENT: u8 = b'r';
 pub(crate) const SUMMARY: u8 = b's';
 pub(crate) const TABLE_SIZE: u8 = b't';
 pub(crate) const LAST_WRITES: u8 = b'v';
@@ -252,6 +253,10 @@ pub(crate) fn death_records(scope: ScopeId) -> [u8; 9] {
 
 pub(crate) fn note(number: u64) -> [u8; 9] {
     join(NOTE, &[&number.to_be_bytes()])
+}
+
+pub(crate) fn segment(number: u64) -> [u8; 9] {
+    join(SEGMENT, &[&number.to_be_bytes()])
 }
 
 pub(crate) fn prefixed(space: u8, key: &[u8]) -> Vec<u8> {

@@ -7,7 +7,6 @@ use siding_crdt::TableId;
 use smallvec::SmallVec;
 
 use crate::packs::Window;
-use crate::size::Size;
 
 /// How many loose keys one write gives to each table.
 #[derive(Default)]
@@ -41,11 +40,8 @@ pub(crate) struct Tally {
 }
 
 impl Backlog {
-    /// Counts the `writes` of a change of this `size`.
-    pub(crate) fn add(&self, writes: &LooseWrites, size: Size) {
-        // A large change has packed all that it could. What it leaves loose is scattered, and
-        // folding that in would rewrite most of the table. A pass that is due anyway will see to it.
-        if writes.0.is_empty() || size == Size::Large {
+    pub(crate) fn add(&self, writes: &LooseWrites) {
+        if writes.0.is_empty() {
             return;
         }
         let mut tallies = self.0.lock();

@@ -37,6 +37,8 @@ use crate::rocks::tuning::{
 };
 use crate::rocks::wal_padding::{END_OF_WRITE, WalPadding};
 use crate::rocks::watermark::{Level, Watermark, last_copy};
+use crate::segments::file::SegmentFolder;
+use crate::segments::list::{Layers, Segment, Swap};
 use crate::size::Size;
 
 /// With more files than this in level 0 every read is slow, so large publishes let compaction catch up first.
@@ -62,6 +64,8 @@ pub(crate) struct Database {
     /// The reason, if it could be opened only for reading.
     read_only: Option<Error>,
     pages: Pages,
+    segment_folder: Arc<SegmentFolder>,
+    layers: Layers,
     /// How many writes its WAL has ever had.
     logged_writes: u64,
     room: Room,
@@ -89,6 +93,9 @@ pub(crate) struct Engine {
     pub(crate) read_only: Option<Error>,
     pub(crate) cache_bytes: usize,
     pub(crate) pages: Pages,
+    pub(crate) segment_folder: Arc<SegmentFolder>,
+    /// As the database lists them now. They change only under the commit lock.
+    layers: Mutex<Arc<Layers>>,
     pub(crate) parking: Parking,
     pub(crate) backlog: Backlog,
     pub(crate) health: Health,
@@ -153,6 +160,11 @@ impl Engine {
         if logged_writes < Level::read(&path).writes {
             return Err(Error::damaged("the end of the log"));
         }
+        let segment_folder = SegmentFolder::open(&path)?;
+        let layers = open_segments(&db, &segment_folder)?;
+        if read_only.is_none() {
+            segment_folder.remove_unlisted()?;
+        }
         let mut resident = options.clone();
         resident.set_block_based_table_factory(&table_options(&blocks, Metadata::Resident));
         let file_options = FileOptions {
@@ -164,6 +176,8 @@ impl Engine {
             file_options,
             read_only,
             pages,
+            segment_folder,
+            layers,
             logged_writes,
             room,
             cache_bytes: settings.cache_bytes,
@@ -184,6 +198,8 @@ impl Engine {
             file_options,
             read_only,
             pages,
+            segment_folder,
+            layers,
             logged_writes,
             room,
             cache_bytes,
@@ -204,6 +220,8 @@ impl Engine {
             read_only,
             cache_bytes,
             pages,
+            segment_folder,
+            layers: Mutex::new(Arc::new(layers)),
             parking: Parking::default(),
             backlog: Backlog::default(),
             health,
@@ -334,7 +352,7 @@ impl Engine {
             self.confirm(|watermark, _| watermark.withdraw_copy())?;
         }
         written?;
-        self.backlog.add(&writes.loose, Size::Small);
+        self.backlog.add(&writes.loose);
         self.logged_writes.store(number, Ordering::Relaxed);
         self.confirm(|watermark, note| {
             // A copy that has found the disk full counts only as the first try.
@@ -353,8 +371,41 @@ impl Engine {
         Ok(())
     }
 
+    pub(crate) fn layers(&self) -> Arc<Layers> {
+        self.layers.lock().clone()
+    }
+
+    /// Has `write` store the keys of `swap`, and then takes that in. The caller holds the commit lock, and has synced the files.
+    pub(crate) fn swap_segments(
+        &self,
+        swap: &Swap,
+        write: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        if swap.added.is_empty() && swap.removed.is_empty() {
+            return write();
+        }
+        self.check_writable()?;
+        let layers = Arc::new(self.layers().after(swap));
+        for segment in &swap.added {
+            segment.file().name_after(self.db.latest_sequence_number())?;
+        }
+        let written = write();
+        // After any other error the write may be on disk, and only the next start can tell.
+        if !matches!(written, Err(Error::DiskFull)) {
+            for segment in &swap.added {
+                segment.file().set_kept(true);
+            }
+        }
+        written?;
+        for segment in &swap.removed {
+            segment.file().set_kept(false);
+        }
+        *self.layers.lock() = layers;
+        Ok(())
+    }
+
     /// Applies `files` atomically and durably. Where they overlap, later files win.
-    pub(crate) fn ingest(&self, files: &[WrittenFile], size: Size) -> Result<()> {
+    pub(crate) fn ingest(&self, files: &[WrittenFile]) -> Result<()> {
         check_room(self.db.path(), 0)?;
         // RocksDB would flush too, but only after it has numbered the files. This way their numbers give a salvage their order.
         self.flush()?;
@@ -373,7 +424,7 @@ impl Engine {
             .note_ranges(files.iter().map(|file| &file.changed));
         ingested?;
         for file in files {
-            self.backlog.add(&file.loose, size);
+            self.backlog.add(&file.loose);
         }
         self.confirm(Watermark::confirm_ingestion)?;
         self.look_at_room();
@@ -685,6 +736,19 @@ impl Writes {
         self.batch.put(keys::WRITES_STATED, counting(number));
         self.batch.put_log_data(END_OF_WRITE);
     }
+}
+
+/// Opens the segments that `db` lists.
+fn open_segments(db: &DB, folder: &Arc<SegmentFolder>) -> Result<Layers> {
+    let mut options = rocksdb::ReadOptions::default();
+    options.set_iterate_range([keys::SEGMENT]..[keys::SEGMENT + 1]);
+    options.set_total_order_seek(true);
+    let mut segments = Vec::new();
+    for entry in db.iterator_opt(rocksdb::IteratorMode::Start, options) {
+        let (key, value) = entry.map_err(from_rocksdb)?;
+        segments.push(Segment::open(folder, &key, &value)?);
+    }
+    Ok(Layers::new(segments))
 }
 
 /// Gives the log its last write, if that has reached only the watermark.

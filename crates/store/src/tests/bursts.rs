@@ -7,7 +7,6 @@ use crate::keys;
 use crate::rocks::deferred_compaction::{GATHERED_MERGES, HUGE_ROWS};
 use crate::rocks::engine::Engine;
 use crate::rocks::tuning::{Metadata, Pace};
-use crate::size::Size;
 use crate::{
     ColumnId, FleetId, Location, Options, RowKey, ScopeId, ScopeSet, Store, TableId, Unindexed,
 };
@@ -19,9 +18,7 @@ fn ingest(engine: &Engine, count: u32) {
         let key = keys::prefixed(keys::LOCAL, &number.to_be_bytes());
         file.add(&key, Some(&key)).unwrap();
     }
-    engine
-        .ingest(&[file.finish().unwrap()], Size::Large)
-        .unwrap();
+    engine.ingest(&[file.finish().unwrap()]).unwrap();
 }
 
 #[test]
