@@ -55,13 +55,18 @@ impl Options {
         self.small_rows * 100
     }
 
-    /// So many changed rows of one window are worth making a pack for. That is 8 by default.
-    pub(crate) fn pack_rows_min(&self) -> usize {
-        (self.small_rows / 64).clamp(2, 16)
+    /// A change of fewer bytes than this leaves its rows loose, since a layer takes a file. That is 128 kB by default.
+    pub(crate) fn layer_bytes_min(&self) -> usize {
+        self.small_rows.saturating_mul(256)
     }
 
-    /// However small a table is, it is repacked only after this many loose writes. That is 4,096 by default.
-    pub(crate) fn repack_writes_min(&self) -> u64 {
+    /// The size that segments are cut at, on a disk with room. That is 64 MB by default.
+    pub(crate) fn segment_bytes(&self) -> u64 {
+        (self.small_rows.clamp(4, 512) as u64).pow(2) * 256
+    }
+
+    /// However small a table is, it is folded only after this many loose writes. That is 4,096 by default.
+    pub(crate) fn fold_writes_min(&self) -> u64 {
         self.small_rows.max(1) as u64 * 8
     }
 

@@ -18,8 +18,15 @@
 
 pub(crate) mod file;
 pub(crate) mod list;
+pub(crate) mod rewrite;
 
-use crate::packs::ROW_KEY_LEN;
+use crate::packs::{ROW_KEY_LEN, Window};
 
 /// `d | table | row`
 pub(crate) type Key = [u8; ROW_KEY_LEN];
+
+/// `key`, if it is that of a row which a segment can have.
+#[inline]
+pub(crate) fn key_of_row(key: &[u8]) -> Option<&Key> {
+    Window::of_row(key).and(key.try_into().ok())
+}

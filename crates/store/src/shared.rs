@@ -11,6 +11,7 @@ use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use siding_crdt::{NodeKey, ScopeSet};
+use siding_disk::disk_size;
 
 use crate::options::Options;
 use crate::read::recent::Recent;
@@ -57,6 +58,13 @@ pub(crate) struct Shared {
 impl Shared {
     pub(crate) fn snapshot(&self) -> Snapshot {
         self.current.read().clone()
+    }
+
+    /// The size that segments are cut at. A rewrite needs room for a few, so a small disk has small ones.
+    pub(crate) fn segment_bytes(&self) -> u64 {
+        let disk = disk_size(self.engine.folder.path());
+        let fitting = disk.map_or(u64::MAX, |(_, total)| (total / 128).max(1 << 20));
+        self.options.segment_bytes().min(fitting)
     }
 
     /// Waits until no change of any size is under way, and keeps new ones from starting.

@@ -20,8 +20,8 @@
 pub(crate) mod chunk_merger;
 mod derivation;
 pub(crate) mod group;
+pub(crate) mod layering;
 pub(crate) mod merge;
-pub(crate) mod packer;
 pub(crate) mod pipeline;
 pub(crate) mod placer;
 pub(crate) mod positions;

@@ -19,8 +19,8 @@ use tempfile::TempPath;
 use crate::cache::{ChangedKeys, ChangedRanges, Pages};
 use crate::keys::{self, Sink};
 use crate::options::Options;
+use crate::packs::MARKER;
 use crate::packs::backlog::{Backlog, LooseWrites};
-use crate::packs::{MARKER, Window};
 use crate::rocks::collected_places::CollectionNote;
 use crate::rocks::data_directory::{Folder, LIMPING};
 use crate::rocks::errors::{at_opening, from_rocksdb};
@@ -37,8 +37,10 @@ use crate::rocks::tuning::{
 };
 use crate::rocks::wal_padding::{END_OF_WRITE, WalPadding};
 use crate::rocks::watermark::{Level, Watermark, last_copy};
+use crate::segments;
 use crate::segments::file::SegmentFolder;
 use crate::segments::list::{Layers, Segment, Swap};
+use crate::segments::rewrite::Passes;
 use crate::size::Size;
 
 /// With more files than this in level 0 every read is slow, so large publishes let compaction catch up first.
@@ -96,6 +98,8 @@ pub(crate) struct Engine {
     pub(crate) segment_folder: Arc<SegmentFolder>,
     /// As the database lists them now. They change only under the commit lock.
     layers: Mutex<Arc<Layers>>,
+    /// Locked throughout a step of a rewrite, and before the commit lock.
+    pub(crate) passes: Mutex<Passes>,
     pub(crate) parking: Parking,
     pub(crate) backlog: Backlog,
     pub(crate) health: Health,
@@ -222,6 +226,7 @@ impl Engine {
             pages,
             segment_folder,
             layers: Mutex::new(Arc::new(layers)),
+            passes: Mutex::default(),
             parking: Parking::default(),
             backlog: Backlog::default(),
             health,
@@ -291,7 +296,7 @@ impl Engine {
         Ok(true)
     }
 
-    fn check_writable(&self) -> Result<()> {
+    pub(crate) fn check_writable(&self) -> Result<()> {
         let refusal = self.read_only.as_ref().or(self.unconfirmed.get());
         refusal.cloned().map_or(Ok(()), Err)
     }
@@ -387,7 +392,9 @@ impl Engine {
         self.check_writable()?;
         let layers = Arc::new(self.layers().after(swap));
         for segment in &swap.added {
-            segment.file().name_after(self.db.latest_sequence_number())?;
+            segment
+                .file()
+                .name_after(self.db.latest_sequence_number())?;
         }
         let written = write();
         // After any other error the write may be on disk, and only the next start can tell.
@@ -672,9 +679,6 @@ impl Drop for Engine {
     }
 }
 
-/// Tells whether the pack of a window may have the row with this key.
-type MayHavePacked = Box<dyn Fn(Window, &[u8]) -> bool + Send + Sync>;
-
 /// Changes for [`Engine::write`].
 #[derive(Default)]
 pub(crate) struct Writes {
@@ -682,21 +686,21 @@ pub(crate) struct Writes {
     changed: ChangedKeys,
     loose: LooseWrites,
     /// Given if it is known what the batch will be applied to.
-    may_have_packed: Option<MayHavePacked>,
+    layers: Option<Arc<Layers>>,
     /// The entries for each bucket of a packed space, in the order in which they were written.
     buckets: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
 impl Writes {
-    /// For the holder of the commit lock. Knowing what is packed now spares most markers.
-    pub(crate) fn knowing_packs(may_have_packed: MayHavePacked) -> Self {
+    /// For the holder of the commit lock. Knowing the `layers` spares most markers.
+    pub(crate) fn above(layers: &Arc<Layers>) -> Self {
         Self {
-            may_have_packed: Some(may_have_packed),
+            layers: Some(layers.clone()),
             ..Self::default()
         }
     }
 
-    /// Deletes `key` even if that brings a packed row to light.
+    /// Deletes `key` even if that brings a row of a segment to light.
     pub(crate) fn delete_key(&mut self, key: &[u8]) {
         self.changed.add(key);
         match Shape::of(key) {
@@ -802,10 +806,8 @@ impl Sink for Writes {
     }
 
     fn delete(&mut self, key: &[u8]) {
-        let needs_marker = match (Window::of_row(key), &self.may_have_packed) {
-            (Some(window), Some(may_have_packed)) => may_have_packed(window, key),
-            (window, _) => window.is_some(),
-        };
+        let may_be_beneath = |key| self.layers.as_ref().is_none_or(|it| it.may_have(key));
+        let needs_marker = segments::key_of_row(key).is_some_and(may_be_beneath);
         if needs_marker {
             self.put(key, MARKER);
         } else {

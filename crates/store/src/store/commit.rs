@@ -139,6 +139,7 @@ impl Store {
         let receipt = if runs.is_empty() {
             self.queue.commit(&self.pipeline, proposal.listed, terms)?
         } else {
+            self.make_room_for_layer();
             let mut publisher = if proposal.changes_schema && size == Size::Medium {
                 Publisher::begin_passing_schema_commit(&self.pipeline)
             } else {

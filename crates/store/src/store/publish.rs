@@ -142,6 +142,7 @@ impl Store {
             incoming.changes.extend(rows_gone_to(shared, gained)?);
         }
         let _under_way = shared.large_merges.read();
+        self.make_room_for_layer();
         let tables = incoming.tables();
         let hides_the_same = incoming.hides_the_same();
         let mut runs = self.sort(incoming.changes, incoming.count)?;

@@ -347,10 +347,7 @@ impl<'a> Group<'a> {
     /// Turns the group's rows and heads into changes to keys.
     fn finish(mut self, lock: &CommitLock) -> Result<Ready> {
         let Self { pipeline, now, .. } = self;
-        let basis = now.clone();
-        let mut writes = Writes::knowing_packs(Box::new(move |window, key| {
-            basis.may_have_packed(window, key)
-        }));
+        let mut writes = Writes::above(now.layers());
         let mut authors = Vec::new();
         for Placed { terms, reach } in &self.placed {
             terms.local.write(&mut writes);

@@ -84,7 +84,10 @@ pub fn settle(nodes: &[Node]) {
         for (number, node) in nodes.iter().enumerate() {
             (1..nodes.len()).for_each(|step| node.pull(&nodes[(number + step) % nodes.len()]));
         }
-        if nodes.iter().all(|it| fingerprint(it) == fingerprint(&nodes[0])) {
+        if nodes
+            .iter()
+            .all(|it| fingerprint(it) == fingerprint(&nodes[0]))
+        {
             return;
         }
     }

@@ -1,0 +1,120 @@
+//! Keeping the rows in few layers. The node has this done in the background, and it waits while peers' backlogs are merged.
+
+use siding_disk::Result;
+
+use crate::moves::borders::MovedHeads;
+use crate::read::snapshot::Facts;
+use crate::rocks::engine::Writes;
+use crate::segments::rewrite::{BUSY_LAYERS, Pass, Passes, Step, pass_over};
+use crate::store::Store;
+
+/// With so many layers, a change that would add one first does the rewriting itself.
+const LAYERS_MAX: usize = 2 * BUSY_LAYERS;
+
+/// What a call of [`Store::pack_rows`] came to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Packed {
+    /// Nothing is due.
+    Nothing,
+    /// Something is, but peers' backlogs are being merged or compacted, and they come first.
+    PutOff,
+    /// It took a step. There may be more to do.
+    Step,
+}
+
+impl Store {
+    /// Takes one step of folding loose rows into segments or of rewriting those, which writes about one segment at most.
+    /// No snapshot can tell that it has run, except by its speed.
+    pub fn pack_rows(&self) -> Result<Packed> {
+        let engine = &self.shared.engine;
+        if engine.health.is_damaged() {
+            return Ok(Packed::Nothing);
+        }
+        let is_busy = self.shared.large_merges.is_locked() || engine.is_compaction_deferred();
+        let is_crowded = engine.layers().layers().len() > BUSY_LAYERS;
+        if is_crowded && self.rewrite_if_due(is_busy)? {
+            return Ok(Packed::Step);
+        }
+        if let Some(table) = self.table_due_for_folding() {
+            // A step must not wait for compaction, since a merge may come and wait for the step.
+            if !is_busy && engine.has_room_for_files()? {
+                self.fold_step(table)?;
+                return Ok(Packed::Step);
+            }
+            return Ok(Packed::PutOff);
+        }
+        Ok(if is_busy {
+            let is_due = engine.passes.lock().due(&engine.layers(), false).is_some();
+            if is_due {
+                Packed::PutOff
+            } else {
+                Packed::Nothing
+            }
+        } else if self.rewrite_if_due(false)? {
+            Packed::Step
+        } else {
+            Packed::Nothing
+        })
+    }
+
+    /// Puts all the rows that there are now into one layer, which has none that was overwritten or deleted.
+    pub fn rewrite_rows(&self) -> Result<()> {
+        let engine = &self.shared.engine;
+        self.fold_all()?;
+        let mut passes = engine.passes.lock();
+        if let Some(pass) = pass_over(engine.layers().layers()) {
+            // It takes in all that have begun.
+            *passes = Passes::default();
+            while self.rewrite_step(&pass)? {}
+        }
+        Ok(())
+    }
+
+    /// Bounds the number of layers, however fast they come. No turn or lock may be held.
+    pub(super) fn make_room_for_layer(&self) {
+        let engine = &self.shared.engine;
+        while engine.layers().layers().len() >= LAYERS_MAX && !engine.health.is_damaged() {
+            // More layers only slow reads, so a bad disk is left for the change itself to find.
+            if !self.rewrite_if_due(true).unwrap_or(false) {
+                break;
+            }
+        }
+    }
+
+    /// Takes a step of the pass that is due, and tells whether there was one.
+    fn rewrite_if_due(&self, is_busy: bool) -> Result<bool> {
+        let engine = &self.shared.engine;
+        let mut passes = engine.passes.lock();
+        let Some(pass) = passes.due(&engine.layers(), is_busy) else {
+            return Ok(false);
+        };
+        let has_stepped = self.rewrite_step(&pass)?;
+        passes.note(pass, !has_stepped);
+        Ok(true)
+    }
+
+    /// False if `pass` is over. The caller has locked the passes, so no segment leaves the list meanwhile.
+    fn rewrite_step(&self, pass: &Pass) -> Result<bool> {
+        let (shared, engine) = (&self.shared, &self.shared.engine);
+        engine.check_writable()?;
+        let step = Step::new(&engine.layers(), pass, shared.segment_bytes());
+        let swap = step.take(&engine.segment_folder);
+        let Some(swap) = swap.map_err(|error| engine.note(error))? else {
+            return Ok(false);
+        };
+        let mut writes = Writes::default();
+        swap.write(&mut writes);
+
+        let lock = shared.commit_lock.lock();
+        engine.swap_segments(&swap, || engine.write(writes))?;
+        let now = self.snapshot();
+        let facts = Facts {
+            sequence: now.sequence() + 1,
+            ..now.facts().clone()
+        };
+        self.pipeline.install(&lock, facts, MovedHeads::default());
+        drop(lock);
+        shared.announce();
+        Ok(true)
+    }
+}
