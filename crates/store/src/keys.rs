@@ -96,6 +96,7 @@ pub(crate) const GENERATION: &[u8] = b"mgeneration";
 pub(crate) const HOLDINGS: &[u8] = b"mholdings";
 pub(crate) const HIDDEN: &[u8] = b"mhidden";
 pub(crate) const KEY: &[u8] = b"mkey";
+pub(crate) const PURGED_AT: &[u8] = b"mpurged";
 pub(crate) const REPLACEMENT: &[u8] = b"mreplacement";
 
 /// Where changes to the key space go: a write batch, or sorted files.

@@ -2,6 +2,7 @@
 
 pub(crate) mod check;
 mod damaged_database;
+mod damaged_segments;
 mod holes;
 pub(crate) mod kept_heads;
 mod local_rows;

@@ -6,6 +6,7 @@ pub(crate) mod deferred_compaction;
 pub(crate) mod engine;
 pub(crate) mod errors;
 pub(crate) mod file_list;
+pub(crate) mod full_compaction;
 pub(crate) mod health;
 pub(crate) mod log_files;
 pub(crate) mod own_heads;

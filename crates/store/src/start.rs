@@ -1,6 +1,7 @@
 //! Opening the store, and reading what it keeps in memory. RocksDB has recovered by then, so there is nothing to repair.
 
 pub(crate) mod format_2;
+mod packs;
 pub(crate) mod progress;
 pub(crate) mod upgrade;
 

@@ -58,8 +58,10 @@ pub enum Format {
     Eight,
     /// That of 0.5.0.
     Nine,
-    /// That of 0.6.0. The present one only has more kinds of cells and records.
+    /// That of 0.6.0. The next one only has more kinds of cells and records.
     Ten,
+    /// That of the first builds of 0.7.0. It is the last with packs in RocksDB (`start/packs.rs`).
+    Eleven,
     Present,
 }
 
@@ -72,6 +74,7 @@ impl Format {
             8 => Ok(Self::Eight),
             9 => Ok(Self::Nine),
             10 => Ok(Self::Ten),
+            11 => Ok(Self::Eleven),
             FORMAT => Ok(Self::Present),
             found if found > FORMAT => Err(Error::NewerFormat { found }),
             found => Err(Error::OlderFormat { found }),
@@ -86,7 +89,7 @@ impl Format {
             Self::Four => postcard::from_bytes::<format_4::StoredHead>(bytes)
                 .map(|head| format_7::StoredHead::from(head).into()),
             Self::Seven => postcard::from_bytes::<format_7::StoredHead>(bytes).map(Head::from),
-            Self::Eight | Self::Nine | Self::Ten | Self::Present => postcard::from_bytes(bytes),
+            Self::Eight | Self::Nine | Self::Ten | Self::Eleven | Self::Present => postcard::from_bytes(bytes),
         };
         head.map_err(|_| Error::damaged("a head"))
     }

@@ -10,6 +10,8 @@
 //! That needs the order of the changes, and a file that no list names can be *misplaced* in it: an ingested one has no sequence
 //! numbers, and a compaction that reaches the bottom sets them to 0, although its inputs may outlast a crash. So a row that
 //! seems overwritten in such a file is visited too. Forms of a row can be joined in any order.
+//!
+//! Beneath the loose rows lie those of the segments (`damaged_segments.rs`), or before format 12 those of the packs.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashSet};
@@ -24,6 +26,7 @@ use crate::keys;
 use crate::packs::{MARKER, Window};
 use crate::read::packed_rows::unpack_each;
 use crate::read::ranges::{decode_head, head_key};
+use crate::repair::damaged_segments::{DamagedSegments, LayeredRow, ReadableList};
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::rocks::file_list::{Edit, ListedFile, table_name};
 use crate::rocks::log_files::{
@@ -32,6 +35,7 @@ use crate::rocks::log_files::{
 use crate::rocks::packed::Shape;
 use crate::rocks::table_file::{Change, Gap, Kind, TableFile};
 use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list, last_copy};
+use crate::segments::list::Listing;
 use crate::upgrade::{Format, format_of_damaged};
 use crate::write::positions::EmptyPlaces;
 
@@ -42,6 +46,8 @@ pub(crate) struct DamagedDatabase {
     logged: Vec<Change>,
     /// With each, a sequence number that none of its changes can be later than.
     gaps: Vec<(Gap, u64)>,
+    /// They have gaps of their own.
+    segments: DamagedSegments,
     /// Whether a table may be gone that no gap stands for.
     pub(crate) may_lack_tables: bool,
     /// The first sequence number of the oldest file that has lost both rows and items, and so perhaps all trace of a delete.
@@ -71,19 +77,51 @@ impl DamagedDatabase {
             tables: Vec::new(),
             logged: Vec::new(),
             gaps: Vec::new(),
+            segments: DamagedSegments::default(),
             may_lack_tables: false,
             traceless_from: None,
             intact_before: u64::MAX,
             collected: CollectedPlaces::read_for_salvage(rows),
             format: format_of_damaged(rows)?,
         };
-        database.read_tables(rows)?;
+        let list = FileList::read(rows)?;
+        database.read_tables(rows, &list)?;
         database.read_logs(rows)?;
+        if database.format == Format::Present {
+            database.read_segments(rows, &list)?;
+        }
         Ok(database)
     }
 
-    fn read_tables(&mut self, rows: &Path) -> Result<()> {
-        let list = FileList::read(rows)?;
+    fn read_segments(&mut self, rows: &Path, files: &FileList) -> Result<()> {
+        let logged = self.logged.iter().map(|it| it.sequence);
+        let flushed = self.tables.iter().map(|it| it.file.last_sequence);
+        let mut list = ReadableList {
+            listings: BTreeMap::new(),
+            is_in_doubt: self.may_lack_tables
+                || self.is_order_in_doubt()
+                || self.has_gap_in(keys::SEGMENT),
+            last_sequence: if files.is_whole || files.has_every_commit {
+                logged.chain(flushed).fold(files.last_sequence, u64::max)
+            } else {
+                u64::MAX
+            },
+        };
+        self.scan(keys::SEGMENT, |key, value| {
+            match (Reader(&key[1..]).u64(), Listing::decode(value)) {
+                (Some(number), Ok(listing)) => _ = list.listings.insert(number, listing),
+                _ => list.is_in_doubt = true,
+            }
+            Ok(())
+        })?;
+        self.segments = DamagedSegments::open(rows, &list)?;
+        if self.segments.has_gaps() {
+            self.intact_before = 0;
+        }
+        Ok(())
+    }
+
+    fn read_tables(&mut self, rows: &Path, list: &FileList) -> Result<()> {
         let knows_its_tables = list.is_whole || list.has_every_commit;
         let present = numbered_files(rows, "", ".sst")?;
         let mut has_unlisted_successor = false;
@@ -138,7 +176,7 @@ impl DamagedDatabase {
             }
             // The edit that was spoilt may be that of a compaction, which has replaced the files that are missing.
             if has_unlisted_successor {
-                self.note_replaced_below(file, &list);
+                self.note_replaced_below(file, list);
             }
             // If this one was lost instead, the count of the log's writes shows it, unless it was never in the log.
             if !has_unlisted_successor || file.may_be_ingested() {
@@ -273,7 +311,7 @@ impl DamagedDatabase {
     }
 
     pub(crate) fn has_gaps(&self) -> bool {
-        !self.gaps.is_empty()
+        !self.gaps.is_empty() || self.segments.has_gaps()
     }
 
     pub(crate) fn may_lack_rows(&self) -> bool {
@@ -288,11 +326,12 @@ impl DamagedDatabase {
         self.has_gap_between(&[space], &[space, u8::MAX, u8::MAX])
     }
 
-    /// Whether a change of `key` may have been lost, be it a key of its own, in a bucket or in a pack.
+    /// Whether a change of `key` may have been lost, be it a key of its own, in a bucket, in a segment or in a pack.
     pub(crate) fn is_in_gap(&self, key: &[u8]) -> bool {
         let stored = Shape::of(key).map_or(key, |shape| shape.bucket_of(key));
         let is_in_gap = |key: &[u8]| self.has_gap_between(key, key);
-        is_in_gap(stored) || Window::of_row(key).is_some_and(|window| is_in_gap(window.key()))
+        let pack = Window::of_row(key).filter(|_| self.format != Format::Present);
+        is_in_gap(stored) || pack.is_some_and(|window| is_in_gap(window.key()))
     }
 
     /// The places of `lane`, after `from` and up to `to`, whose items lie in a gap. A peer can claim any number of places,
@@ -335,7 +374,7 @@ impl DamagedDatabase {
 
     pub(crate) fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {
         let overlaps = |(gap, _): &(Gap, u64)| &gap.first[..] <= last && first <= &gap.last[..];
-        self.gaps.iter().any(overlaps)
+        self.gaps.iter().any(overlaps) || self.segments.has_gap_between(first, last)
     }
 
     /// How many visible rows `table` had. `None` if a part of that count may be lost, or be there twice.
@@ -489,7 +528,7 @@ impl DamagedDatabase {
         Ok(buckets)
     }
 
-    /// [`Self::scan`] for the records of rows, loose or packed. A row in a gap or in a misplaced file can be visited in several forms.
+    /// [`Self::scan`] for the records of rows, loose or not. A row in a gap or in a misplaced file can be visited in several forms.
     pub(crate) fn scan_rows(
         &self,
         space: u8,
@@ -503,7 +542,22 @@ impl DamagedDatabase {
         // The rows of the last pack that no loose key has beaten so far.
         let mut packed = BTreeMap::<Vec<u8>, Vec<u8>>::new();
         let (mut pack_sequence, mut may_pack_be_misplaced) = (0, false);
+        let layered = (space == keys::DOCUMENT).then(|| self.segments.rows());
+        let mut layered = layered.transpose()?.into_iter().flatten().peekable();
         self.scan_histories(space, u64::MAX, |history| {
+            let loose = &history[0];
+            let is_due = |row: &Result<LayeredRow>| {
+                !row.as_ref().is_ok_and(|row| row.key[..] > loose.key[..])
+            };
+            while let Some(row) = layered.next_if(is_due) {
+                let row = row?;
+                let is_beneath = loose.kind == Kind::Put && row.key[..] == loose.key[..];
+                for record in &row.records {
+                    if !is_beneath || self.may_have_replaced(loose, &row, record, &scopes) {
+                        visit(&row.key, record)?;
+                    }
+                }
+            }
             for (key, record) in rivals(history).flat_map(rows_in) {
                 if self.may_be_current(&record, &scopes) {
                     visit(&key, &record)?;
@@ -536,9 +590,27 @@ impl DamagedDatabase {
             }
             Ok(())
         })?;
+        for row in layered {
+            let row = row?;
+            row.records.iter().try_for_each(|it| visit(&row.key, it))?;
+        }
         packed
             .iter()
             .try_for_each(|(key, record)| visit(key, record))
+    }
+
+    /// Whether `record` of a segment's `row` may have come after its `loose` key, whose deletion is then lost.
+    fn may_have_replaced(
+        &self,
+        loose: &Change,
+        row: &LayeredRow,
+        record: &[u8],
+        scopes: &BTreeSet<ScopeId>,
+    ) -> bool {
+        let may_be_later = self.is_order_in_doubt()
+            || (row.sequence >= loose.sequence && self.is_in_gap(&loose.key));
+        let is_later = row.sequence != u64::MAX && !self.is_order_in_doubt();
+        may_be_later && (is_later || self.may_be_current(record, scopes))
     }
 
     /// Whether the `record` of a row that seems overwritten may be its latest form all the same. A later form that has only
@@ -656,6 +728,8 @@ struct FileList {
     has_every_commit: bool,
     /// Whether a list was found that has no spoilt edit.
     reads_to_its_end: bool,
+    /// The highest sequence number that any edit has had.
+    last_sequence: u64,
 }
 
 impl FileList {
@@ -703,6 +777,8 @@ impl FileList {
     }
 
     fn apply(&mut self, edit: Edit) {
+        let sequences = edit.added.iter().map(|file| file.last_sequence);
+        self.last_sequence = sequences.fold(self.last_sequence.max(edit.last_sequence), u64::max);
         for number in edit.removed {
             self.files.remove(&number);
             self.removed.insert(number);

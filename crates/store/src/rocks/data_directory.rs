@@ -20,7 +20,7 @@ use siding_disk::{Error, Result};
 use siding_platform::files::{create_private_directory, is_bad_sector, sync_directory};
 
 /// Changes, once for a release, whenever an older Siding could misread the folder. `upgrade.rs` reads the earlier ones.
-pub const FORMAT: u32 = 11;
+pub const FORMAT: u32 = 12;
 pub(crate) const FORMAT_FILE: &str = "FORMAT";
 
 /// It is written once the first database has been made.
@@ -80,6 +80,11 @@ impl Folder {
     pub(crate) fn with_blobs_of(mut self, other: &Self) -> Self {
         self.blobs = other.blobs();
         self
+    }
+
+    /// Whether it is the twin of an upgrade. That shares its tables, so a compaction would free no room.
+    pub(crate) fn is_twin(&self) -> bool {
+        self.blobs.parent() != Some(&self.path)
     }
 
     pub(crate) fn hold(&self) -> FolderHold {

@@ -38,7 +38,7 @@ use crate::rocks::tuning::{
 use crate::rocks::wal_padding::{END_OF_WRITE, WalPadding};
 use crate::rocks::watermark::{Level, Watermark, last_copy};
 use crate::segments;
-use crate::segments::file::SegmentFolder;
+use crate::segments::file::{REWRITTEN, SegmentFolder};
 use crate::segments::list::{Layers, Segment, Swap};
 use crate::segments::rewrite::Passes;
 use crate::size::Size;
@@ -118,7 +118,7 @@ pub(crate) struct Engine {
     /// How many writes the log has ever had. It changes only while `wal_padding` is locked.
     logged_writes: AtomicU64,
     /// Whether the disk was tight at the start (see `Room::fit`).
-    is_levelled: bool,
+    pub(super) is_levelled: bool,
     /// The size of the database at the last look, without the files that were about to go.
     pub(crate) lasting_bytes: AtomicU64,
     /// How large compaction has been told to make its files.
@@ -128,6 +128,8 @@ pub(crate) struct Engine {
     /// The most that it has waited for, until it has caught up with those.
     files_tolerated: AtomicU64,
     retry: Mutex<Retry>,
+    /// Held while everything is compacted (`full_compaction.rs`).
+    pub(super) full_compaction: Mutex<()>,
     /// Last, so that the folder stays locked until RocksDB has closed.
     pub(crate) folder: Folder,
 }
@@ -140,7 +142,7 @@ impl Engine {
         crate::rocks::file_list::drop_failed_ingestion(&path)?;
         let room = room_for(&path);
         room.fit(&mut options);
-        options.set_disable_auto_compactions(folder.has(LIMPING));
+        options.set_disable_auto_compactions(folder.has(LIMPING) || folder.is_twin());
         // This mode drops whatever follows a bad record in the log, and we have just seen that nothing does.
         options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
         // Naming the one column family gives us the handle that batched reads need.
@@ -245,6 +247,7 @@ impl Engine {
             files_put_off,
             files_tolerated: AtomicU64::new(0),
             retry: Mutex::default(),
+            full_compaction: Mutex::default(),
             folder,
         }
     }
@@ -391,10 +394,15 @@ impl Engine {
         }
         self.check_writable()?;
         let layers = Arc::new(self.layers().after(swap));
+        let is_rewrite =
+            !swap.removed.is_empty() || swap.added.iter().any(|it| it.listing.is_trimmed);
+        let sequence = if is_rewrite {
+            REWRITTEN
+        } else {
+            self.db.latest_sequence_number()
+        };
         for segment in &swap.added {
-            segment
-                .file()
-                .name_after(self.db.latest_sequence_number())?;
+            segment.file().name_after(sequence)?;
         }
         let written = write();
         // After any other error the write may be on disk, and only the next start can tell.
@@ -506,7 +514,9 @@ impl Engine {
         let scratch = scratch_bytes(&self.scratch());
         // Some may have gone before they were counted.
         let disk = room.total().max(room_for(self.db.path()).total());
-        let used = room.used.min(tables + bytes_in(logs(self.db.path())));
+        let segments: u64 = self.layers().segments().map(|it| it.listing.bytes).sum();
+        let lasting = tables + segments + bytes_in(logs(self.db.path()));
+        let used = room.used.min(lasting);
         Room {
             used,
             free: disk.saturating_add(scratch) - used,
@@ -750,7 +760,9 @@ fn open_segments(db: &DB, folder: &Arc<SegmentFolder>) -> Result<Layers> {
     let mut segments = Vec::new();
     for entry in db.iterator_opt(rocksdb::IteratorMode::Start, options) {
         let (key, value) = entry.map_err(from_rocksdb)?;
-        segments.push(Segment::open(folder, &key, &value)?);
+        let segment = Segment::open(folder, &key, &value)?;
+        segment.file().check_length(segment.listing.bytes)?;
+        segments.push(segment);
     }
     Ok(Layers::new(segments))
 }

@@ -15,11 +15,12 @@ use crate::rocks::table_file::Gap;
 use crate::rocks::watermark::{Level, current_list};
 
 const COMPARATOR: u64 = 1;
+const LAST_SEQUENCE: u64 = 4;
 const COMPACTION_CURSOR: u64 = 5;
 const REMOVED_FILE: u64 = 6;
 const ADDED_FILE: u64 = 103;
 /// The tags that are followed by one number.
-const NUMBERS: [u64; 8] = [2, 3, 4, 9, 10, 200, 203, 300];
+const NUMBERS: [u64; 7] = [2, 3, 9, 10, 200, 203, 300];
 /// A tag with this bit is followed by a length and that many bytes.
 const SIZED: u64 = 1 << 13;
 const END_OF_FILE_FIELDS: u64 = 1;
@@ -37,6 +38,8 @@ pub(crate) struct ListedFile {
 pub(crate) struct Edit {
     pub(crate) removed: Vec<u64>,
     pub(crate) added: Vec<ListedFile>,
+    /// The number of some change that had been made by then, or 0.
+    pub(crate) last_sequence: u64,
 }
 
 impl Edit {
@@ -49,6 +52,7 @@ impl Edit {
                     let _level = reader.varint()?;
                     edit.removed.push(reader.varint()?);
                 }
+                LAST_SEQUENCE => edit.last_sequence = reader.varint()?,
                 COMPACTION_CURSOR => _ = (reader.varint()?, reader.sized()?),
                 tag if NUMBERS.contains(&tag) => _ = reader.varint()?,
                 tag if tag == COMPARATOR || tag & SIZED != 0 => _ = reader.sized()?,

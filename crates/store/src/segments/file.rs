@@ -23,6 +23,9 @@ use parking_lot::Mutex;
 use siding_disk::{Error, Result, check_scratch_room};
 use siding_platform::files::{FileExt, is_bad_sector, sync_directory};
 
+/// The SEQUENCE of a file that a rewrite has made. It brings no change, so it does no harm if it was never listed.
+pub(crate) const REWRITTEN: u64 = 0;
+
 #[derive(Clone, Copy)]
 pub(crate) struct SegmentName {
     pub(crate) number: u64,

@@ -35,6 +35,7 @@ use crate::rocks::errors::from_rocksdb;
 use crate::rocks::health::{bytes_in, room_for};
 use crate::rocks::log_files;
 use crate::start::format_2::{DatabaseOfFormat2, refuse_held_batches};
+use crate::start::packs::move_into_segments;
 use crate::start::progress::Progress;
 use crate::store::Store;
 use crate::upgrade::{Format, Locals, Owner, node_id};
@@ -124,7 +125,8 @@ fn spare_format(folder: &Folder, options: &Options) -> Result<u32> {
 }
 
 fn is_table(file: &Path) -> bool {
-    file.extension() == Some("sst".as_ref())
+    file.extension()
+        .is_some_and(|extension| extension == "sst" || extension == "seg")
 }
 
 /// The package's `preinst` reckons the same way.
@@ -173,7 +175,10 @@ fn make_twin(
             }
             mirrored?;
         }
-        rewrite_records(&salvage::open_or_replace(work, options)?, format)?;
+        let engine = salvage::open_or_replace(work, options)?;
+        rewrite_records(&engine, format)?;
+        move_into_segments(&engine, options, &progress)?;
+        drop(engine);
 
         // Opening it also shows that this release can start on it, while there is still a way back.
         Store::open_as_it_is(open_work()?, options.clone(), schema.clone())?
@@ -218,7 +223,7 @@ fn convert(
     Ok(store)
 }
 
-/// RocksDB never changes a table, so the two databases can share those.
+/// Tables and segments never change, so the two databases can share those.
 fn mirror(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir(to)?;
     for entry in fs::read_dir(from)? {

@@ -67,7 +67,7 @@ impl Store {
         self.remove_forgotten_cuts()
     }
 
-    fn begin_generation_if(&self, is_due: impl Fn(&Cutter) -> bool) -> Result<()> {
+    pub(super) fn begin_generation_if(&self, is_due: impl Fn(&Cutter) -> bool) -> Result<()> {
         let (shared, mut writes) = (&self.shared, Writes::default());
         let _lock = shared.commit_lock.lock();
         let cutter = self.pipeline.cutter.lock();

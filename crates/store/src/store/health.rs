@@ -11,6 +11,7 @@ use crate::rocks::data_directory::LIMPING;
 use crate::rocks::engine::Writes;
 use crate::rocks::health::{RESERVED_BYTES, bytes_in, check_room, room_for};
 use crate::rocks::log_files::{self, logs};
+use crate::segments::list::Segment;
 use crate::store::Store;
 
 /// How much of its keys and values [`Store::read_through`] reads with one cursor.
@@ -99,17 +100,36 @@ impl Store {
         room_for(&self.shared.engine.folder.rows()).used
     }
 
-    /// Reads every key, which checks the checksum of every block that a query could need.
+    /// Reads every key and every segment, which checks the checksum of every block that a query could need.
     ///
     /// A cursor keeps every file on disk that the database had when it was made. One cursor for all keys would keep the whole
     /// database while compaction writes it anew, which a tight disk has no room for. So each piece has its own.
     pub fn read_through(&self) -> Result<()> {
         let mut start = Vec::new();
         while let Some(next) = self.read_piece(&start)? {
-            if self.is_closed.load(Ordering::Relaxed) {
-                return Err(Error::Io("the store has been closed".to_owned()));
-            }
+            self.check_open()?;
             start = next;
+        }
+        // For the same reason, only one segment is held at a time. A file that comes meanwhile has just been written.
+        let engine = &self.shared.engine;
+        let numbers = Vec::from_iter(engine.layers().segments().map(|it| it.file().number));
+        for number in numbers {
+            let is_it = |it: &&Segment| it.file().number == number;
+            let Some(segment) = engine.layers().segments().find(is_it).cloned() else {
+                continue;
+            };
+            let named = segment.file().check_length(segment.listing.bytes);
+            let verified = named.and_then(|()| segment.reader.verify());
+            verified.map_err(|error| engine.note(error))?;
+            self.check_open()?;
+        }
+        Ok(())
+    }
+
+    /// Lets long work end soon after [`Store::close`].
+    pub(crate) fn check_open(&self) -> Result<()> {
+        if self.is_closed.load(Ordering::Relaxed) {
+            return Err(Error::Io("the store has been closed".to_owned()));
         }
         Ok(())
     }
@@ -157,6 +177,7 @@ impl Store {
             engine.raise_watermark();
             engine.own_heads.lock().close();
         }
+        engine.call_off_compaction_of_all();
     }
 }
 

@@ -65,7 +65,9 @@ impl Store {
         if let Some(pass) = pass_over(engine.layers().layers()) {
             // It takes in all that have begun.
             *passes = Passes::default();
-            while self.rewrite_step(&pass)? {}
+            while self.rewrite_step(&pass)? {
+                self.check_open()?;
+            }
         }
         Ok(())
     }
