@@ -16,8 +16,23 @@
 //!
 //! The rest of the store does not know. It reads and writes `d | table | row` as if each row had its own key.
 
+pub(crate) mod cursor;
+mod encoder;
+mod fetcher;
 pub(crate) mod file;
+mod finger;
+mod frame;
+pub(crate) mod group;
+mod index;
 pub(crate) mod list;
+mod page_cache;
+pub(crate) mod probe;
+pub(crate) mod reader;
+pub(crate) mod salvage;
+#[cfg(test)]
+mod tests;
+pub(crate) mod window;
+pub(crate) mod writer;
 pub(crate) mod rewrite;
 
 use crate::packs::{ROW_KEY_LEN, Window};

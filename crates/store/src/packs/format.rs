@@ -333,7 +333,7 @@ pub(crate) fn may_have(pack: &[u8], key: &[u8]) -> bool {
     Slots::of(pack).ok().is_none_or(|slots| slots.has(key))
 }
 
-fn read_directory(window: Window, bytes: &[u8]) -> Option<Directory> {
+fn read_directory(first_row: RowId, bytes: &[u8]) -> Option<Directory> {
     let (mut reader, length) = (Reader(bytes), u32::try_from(bytes.len()).ok()?);
     let slots = reader.u64()?;
     let rows = slots.count_ones() as usize;
@@ -351,7 +351,7 @@ fn read_directory(window: Window, bytes: &[u8]) -> Option<Directory> {
         });
     }
     Some(Directory {
-        first_row: window.first_row(),
+        first_row,
         slots,
         birthmarks,
         stamps,
@@ -361,8 +361,18 @@ fn read_directory(window: Window, bytes: &[u8]) -> Option<Directory> {
 
 impl<B: AsRef<[u8]>> Pack<B> {
     pub(crate) fn new(window: Window, bytes: B) -> Result<Self> {
-        let directory = read_directory(window, bytes.as_ref()).ok_or_else(damaged)?;
+        Self::starting_at(window.first_row(), bytes)
+    }
+
+    /// Of the window whose least id is `first_row`.
+    pub(crate) fn starting_at(first_row: RowId, bytes: B) -> Result<Self> {
+        let directory = read_directory(first_row, bytes.as_ref()).ok_or_else(damaged)?;
         Ok(Self { bytes, directory })
+    }
+
+    /// A bit for each counter that has a row.
+    pub(crate) fn slots(&self) -> u64 {
+        self.directory.slots
     }
 
     /// Appends the ids of its rows to `ids`, in order.
@@ -397,6 +407,47 @@ impl<B: AsRef<[u8]>> Pack<B> {
             bytes: self.bytes.as_ref(),
             directory: &self.directory,
             number,
+        }
+    }
+}
+
+/// A row, as it lies on disk.
+#[derive(Clone, Copy)]
+pub enum StoredRow<'a> {
+    /// As a record of its own.
+    Loose(Record<'a>),
+    /// In a pack with its neighbours.
+    Packed(PackedRow<'a>),
+}
+
+impl<'a> StoredRow<'a> {
+    /// The bytes of the row's [`Record`].
+    pub fn to_record(self) -> Result<Vec<u8>> {
+        let mut record = Vec::with_capacity(256);
+        self.put_record(&mut record)?;
+        Ok(record)
+    }
+
+    /// Appends those to `out`.
+    #[inline]
+    pub(crate) fn put_record(self, out: &mut Vec<u8>) -> Result<()> {
+        match self {
+            Self::Loose(record) => out.extend_from_slice(record.0),
+            Self::Packed(row) => row.put_record(out)?,
+        }
+        Ok(())
+    }
+
+    /// The record, which may have to be put together in `buffer`.
+    #[inline]
+    pub(crate) fn record(self, buffer: &'a mut Vec<u8>) -> Result<Record<'a>> {
+        match self {
+            Self::Loose(record) => Ok(record),
+            Self::Packed(row) => {
+                buffer.clear();
+                row.put_record(buffer)?;
+                Ok(Record(buffer))
+            }
         }
     }
 }

@@ -1,0 +1,67 @@
+//! Reading the groups of one layer. It reads ahead for as long as the groups that it is asked for follow one another.
+
+use siding_disk::Result;
+
+use crate::segments::frame::Extent;
+use crate::segments::group::{Group, Entry};
+use crate::segments::reader::{SegmentReader, read_extent};
+
+/// A group follows the last if no more than this lies between.
+const GAP_BYTES_MAX: u64 = 1 << 10;
+/// It reads ahead only after so many groups that each followed the last, since a few do by chance.
+const STREAK_MIN: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Fetcher {
+    /// The number of the file that was read last.
+    file: u64,
+    last_end: u64,
+    streak: u32,
+    /// The file's bytes from `start` on.
+    ahead: Vec<u8>,
+    start: u64,
+}
+
+impl Fetcher {
+    /// It holds no more than `ahead_max` bytes beside the group.
+    pub(super) fn group(&mut self, segment: &SegmentReader, entry: &Entry, ahead_max: u64) -> Result<Group> {
+        let offset = entry.extent.offset;
+        let bytes = self.read(segment, entry.extent, ahead_max)?;
+        Group::decode(bytes, offset)
+            .filter(|group| group.is_listed_as(entry))
+            .ok_or_else(|| segment.file().damage_at(offset.into()))
+    }
+
+    fn read(&mut self, segment: &SegmentReader, extent: Extent, ahead_max: u64) -> Result<Vec<u8>> {
+        let (offset, length) = (u64::from(extent.offset), u64::from(extent.length));
+        if std::mem::replace(&mut self.file, segment.file().number) != segment.file().number {
+            self.ahead.clear();
+            self.streak = 0;
+        }
+        let last_end = std::mem::replace(&mut self.last_end, extent.end());
+        if let Some(bytes) = self.held(extent) {
+            return Ok(bytes.to_vec());
+        }
+        let ahead_end = self.start + self.ahead.len() as u64;
+        let follows = offset.abs_diff(last_end) <= GAP_BYTES_MAX
+            || (self.start..ahead_end).contains(&offset);
+        self.streak = if follows { self.streak.saturating_add(1) } else { 0 };
+        let wanted = (length << self.streak.min(16)).min(ahead_max);
+        if self.streak >= STREAK_MIN && wanted >= 2 * length {
+            let wanted = wanted.min(segment.length() - offset);
+            self.ahead.resize(wanted as usize, 0);
+            self.start = offset;
+            // It may fail at a sector that is not needed.
+            if segment.file().read_at(&mut self.ahead, offset).is_ok() {
+                return Ok(self.ahead[..length as usize].to_vec());
+            }
+            self.ahead.clear();
+        }
+        read_extent(segment.file(), extent)
+    }
+
+    fn held(&self, extent: Extent) -> Option<&[u8]> {
+        let from = u64::from(extent.offset).checked_sub(self.start)? as usize;
+        self.ahead.get(from..)?.get(..extent.length as usize)
+    }
+}

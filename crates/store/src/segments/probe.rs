@@ -1,0 +1,80 @@
+//! Looking rows up in layers: their indexes say which group has a row's newest version, and one read fetches it.
+
+use siding_crdt::{Record, RowKey};
+use siding_disk::Result;
+
+use crate::packs::MARKER;
+use crate::packs::format::StoredRow;
+use crate::segments::Key;
+use crate::segments::finger::{Fingers, Source};
+use crate::segments::group::Group;
+use crate::segments::list::Layers;
+use crate::segments::window::{Ending, Window, row_of};
+
+/// It remembers what it read last, so rows that ascend or lie together cost least. Give it the same [`Layers`] every time.
+#[derive(Default)]
+pub(crate) struct Probe {
+    fingers: Fingers,
+    /// The last pack that was read, and the last other group, each with its layer, segment and offset.
+    groups: [Option<([u32; 3], Box<Group>)>; 2],
+}
+
+impl Probe {
+    #[inline]
+    fn locate(&mut self, layers: &Layers, row: RowKey) -> Result<Option<Source>> {
+        self.fingers.gather(layers, Window::of(row))?;
+        let (mut sources, ending) = (self.fingers.sources.iter(), Ending::of(row));
+        Ok(sources.find(|it| it.entry.members.has(ending)).copied())
+    }
+
+    /// Whether the layers have a record of the row that no marker hides. It reads only indexes.
+    pub(crate) fn has_visible(&mut self, layers: &Layers, row: RowKey) -> Result<bool> {
+        let source = self.locate(layers, row)?;
+        Ok(source.is_some_and(|it| !it.entry.members.are_markers))
+    }
+
+    /// The row, unless the layers have nothing of it or a marker.
+    #[inline]
+    pub(crate) fn visible(&mut self, layers: &Layers, row: RowKey) -> Result<Option<StoredRow<'_>>> {
+        let source = self.locate(layers, row)?;
+        let Some(source) = source.filter(|it| !it.entry.members.are_markers) else {
+            return Ok(None);
+        };
+        self.read(layers, &source, row).map(Some)
+    }
+
+    #[inline]
+    fn read(&mut self, layers: &Layers, source: &Source, row: RowKey) -> Result<StoredRow<'_>> {
+        let name = [source.layer, source.segment, source.entry.extent.offset];
+        // A few newer rows among those of a pack are not to push it out.
+        let is_large = source.entry.members.slots.count_ones() >= 16;
+        let held = &mut self.groups[usize::from(is_large)];
+        if held.as_ref().is_none_or(|(held, _)| *held != name) {
+            *held = Some((name, Box::new(self.fingers.fetch(layers, source)?)));
+        }
+        let (_, group) = held.as_ref().expect("it was just read");
+        Ok(group.row(group.number_of(Ending::of(row))))
+    }
+}
+
+impl Layers {
+    /// Calls `read` with the newest record or marker of a row, if there is one.
+    pub(crate) fn get<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
+        let (mut probe, row) = (Probe::default(), row_of(key));
+        let Some(source) = probe.locate(self, row)? else {
+            return Ok(None);
+        };
+        if source.entry.members.are_markers {
+            return Ok(Some(read(MARKER)));
+        }
+        let mut buffer = Vec::new();
+        let Record(record) = probe.read(self, &source, row)?.record(&mut buffer)?;
+        Ok(Some(read(record)))
+    }
+
+    /// False only if they are sure not to show the row, so that it needs no marker.
+    pub(crate) fn may_have(&self, key: &Key) -> bool {
+        let has = Probe::default().has_visible(self, row_of(key));
+        has.unwrap_or(true)
+    }
+}
