@@ -21,7 +21,6 @@ use siding_crdt::bytes::{self, put_sized};
 use crate::cache::page::{Key, Page};
 use crate::cache::space::Space;
 use crate::keys;
-use crate::packs::Window;
 
 pub(crate) type Version = u64;
 
@@ -81,17 +80,12 @@ pub(crate) struct ChangedRanges(Vec<(Prefix, Key, Vec<u8>)>);
 impl ChangedRanges {
     #[inline]
     pub(crate) fn add(&mut self, key: &[u8]) {
-        let Some((prefix, first)) = split(key) else {
+        let Some((prefix, key)) = split(key) else {
             return;
         };
-        // A row's key may follow that of its pack, which stands for the whole window.
-        let window_end = Window::around(key).map(|window| window.last_key());
-        let last = window_end
-            .as_ref()
-            .map_or(first, |end| &end[prefix.len()..]);
         match self.0.last_mut() {
-            Some((known, _, known_last)) if known == prefix => last.clone_into(known_last),
-            _ => self.0.push((*prefix, Key::new(first), last.to_vec())),
+            Some((known, _, known_last)) if known == prefix => key.clone_into(known_last),
+            _ => self.0.push((*prefix, Key::new(key), key.to_vec())),
         }
     }
 }
@@ -129,15 +123,7 @@ impl Pages {
         while let Some(whole) = keys.sized()
             && let Some((prefix, key)) = split(whole)
         {
-            let Some(space) = spaces.get(prefix) else {
-                continue;
-            };
-            if let Some(window) = Window::of_pack(whole) {
-                let last = Key::new(&window.last_key()[prefix.len()..]);
-                self.change(space, |space| {
-                    space.change_all(&Key::new(key), &last, version)
-                });
-            } else {
+            if let Some(space) = spaces.get(prefix) {
                 self.change(space, |space| space.change(Key::new(key), version));
             }
         }

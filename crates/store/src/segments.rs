@@ -28,12 +28,12 @@ pub(crate) mod list;
 mod page_cache;
 pub(crate) mod probe;
 pub(crate) mod reader;
+pub(crate) mod rewrite;
 pub(crate) mod salvage;
 #[cfg(test)]
 mod tests;
 pub(crate) mod window;
 pub(crate) mod writer;
-pub(crate) mod rewrite;
 
 use crate::packs::{ROW_KEY_LEN, Window};
 

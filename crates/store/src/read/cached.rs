@@ -8,17 +8,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
-use siding_crdt::{Record, RowId, TableId};
+use siding_crdt::{Record, RowId, RowKey, TableId};
 use siding_disk::{Error, Result};
 
 use crate::cache::page::{Key, Page};
 use crate::cache::space::{CACHED_BYTES_MAX, Found, Space};
 use crate::cache::{PAGE_BYTES, Pages, Prefix};
 use crate::keys::{self, Direction, prefix_end};
-use crate::read::packed_rows::StoredRow;
+use crate::packs::format::StoredRow;
 use crate::read::snapshot::{Cursor, Snapshot};
 use crate::read::stream::{RowBatch, Stream};
 use crate::rocks::parking::Parked;
+use crate::segments::probe::Probe;
 
 /// How many keys a scan first takes from RocksDB when they are not for the cache. That doubles each time.
 const FIRST_BATCH: usize = 4;
@@ -60,6 +61,8 @@ pub struct Reader {
     missed: Key,
     streak: u8,
     is_loader: bool,
+    /// For the rows that it looks up past the cache.
+    probe: Option<Box<Probe>>,
 }
 
 /// Some consecutive keys of a scan, which any reader of the same table or index can be given.
@@ -128,6 +131,7 @@ impl Reader {
             missed: Key::default(),
             streak: 0,
             is_loader: false,
+            probe: None,
         }
     }
 
@@ -246,6 +250,17 @@ impl Reader {
         row: RowId,
         read: impl FnOnce(Record<'_>) -> T,
     ) -> Result<Option<T>> {
+        let found = self.with_stored_row(row, |row| Ok(read(row.record(&mut Vec::new())?)));
+        found?.transpose()
+    }
+
+    /// The same, but a packed row is not put together.
+    #[inline]
+    pub fn with_stored_row<T>(
+        &mut self,
+        row: RowId,
+        read: impl FnOnce(StoredRow<'_>) -> T,
+    ) -> Result<Option<T>> {
         let id = row.0.to_be_bytes();
         let key = Key::new(&id);
         self.places = 0..0;
@@ -257,17 +272,16 @@ impl Reader {
             self.page = self.row_page(row, &key)?;
         }
         let Some(page) = &self.page else {
-            return self.snapshot.read(
-                &keys::join::<21>(self.prefix[0], &[&self.prefix[1..], &id]),
-                |it| read(Record(it)),
-            );
+            let key = RowKey::new(self.table(), row);
+            let probe = self.probe.get_or_insert_default();
+            return self.snapshot.read_row(key, probe, read);
         };
         let found = Some(page.rank(&key))
             .filter(|place| *place < page.len())
             .map(|place| page.entry(place));
         Ok(found
             .filter(|(found, _)| *found == id)
-            .map(|(_, value)| read(Record(value))))
+            .map(|(_, value)| read(StoredRow::Loose(Record(value)))))
     }
 
     /// `None` if the row is best read by itself.
@@ -322,6 +336,12 @@ impl Reader {
             0
         };
         self.streak >= STREAK
+    }
+
+    /// Of a reader of rows.
+    fn table(&self) -> TableId {
+        let [_, table @ ..] = self.prefix;
+        TableId(u32::from_be_bytes(table))
     }
 
     fn pages(&self) -> &Pages {
@@ -381,8 +401,7 @@ impl Reader {
 
     /// Whether the cache could hold the table, at this many bytes for each row.
     fn fits(&self, row_bytes: u64) -> bool {
-        let [_, table @ ..] = self.prefix;
-        let rows = self.snapshot.row_count(TableId(u32::from_be_bytes(table)));
+        let rows = self.snapshot.row_count(self.table());
         rows.saturating_mul(row_bytes) <= self.pages().capacity as u64
     }
 

@@ -1,24 +1,21 @@
 //! Reading many rows' documents at once, as merging and sending do.
 //!
-//! Those that lie close together are [swept](super::sweep), and the others looked up.
+//! They are sorted, and sought first among the loose keys, then in the segments, and last among the graves.
 
 use std::ops::Range;
 
-use siding_crdt::{Document, RowKey};
+use siding_crdt::{Document, Record, RowKey, TableId};
 use siding_disk::{Error, Result};
 
 use crate::keys;
+use crate::packs::MARKER;
+use crate::packs::format::StoredRow;
+use crate::read::loose::LooseKeys;
 use crate::read::snapshot::Snapshot;
-use crate::read::sweep::{Sweep, is_near};
+use crate::segments::probe::Probe;
 
-/// A cursor has to be placed in every file, which costs about as much as this many look-ups.
-const SWEPT_ROWS_MIN: usize = 48;
 /// Rows that come to more than this are large, and gain nothing by being read together.
 const TOGETHER_BYTES_MAX: usize = 4 << 20;
-/// RocksDB looks up no more keys than this at once in any case.
-const LOOK_UPS_AT_ONCE: usize = 32;
-/// It holds all of their values meanwhile, so a few go first.
-const SAMPLE_ROWS: usize = 4;
 
 /// Some rows' documents, in the order in which they were asked for. However large they are, few are in memory at once.
 ///
@@ -57,28 +54,18 @@ impl Iterator for Documents {
 struct Found {
     records: Vec<u8>,
     ranges: Vec<Range<usize>>,
-    bytes: usize,
 }
 
 impl Found {
-    fn add(&mut self, index: usize, record: &[u8]) -> Result<()> {
-        if record.is_empty() {
+    #[inline]
+    fn add(&mut self, index: usize, row: StoredRow<'_>) -> Result<()> {
+        let start = self.records.len();
+        row.put_record(&mut self.records)?;
+        if self.records.len() == start {
             return Err(Error::damaged("a row"));
         }
-        self.bytes += record.len();
-        if !self.is_too_much() {
-            self.ranges[index] = self.records.len()..self.bytes;
-            self.records.extend_from_slice(record);
-        }
+        self.ranges[index] = start..self.records.len();
         Ok(())
-    }
-
-    fn forget(&mut self, index: usize) {
-        self.ranges[index] = 0..0;
-    }
-
-    fn is_too_much(&self) -> bool {
-        self.bytes > TOGETHER_BYTES_MAX
     }
 }
 
@@ -92,13 +79,19 @@ impl Snapshot {
 /// For calling [`Snapshot::documents`] again and again. It is quickest if the rows of each call follow those of the last.
 pub(crate) struct DocumentReader<'a> {
     snapshot: &'a Snapshot,
-    sweeps: [Sweep<'a>; 2],
+    loose: LooseKeys,
+    probe: Probe,
+    graves: LooseKeys,
 }
 
 impl<'a> DocumentReader<'a> {
     pub(crate) fn new(snapshot: &'a Snapshot) -> Self {
-        let sweeps = [keys::DOCUMENT, keys::GRAVE].map(|space| Sweep::new(snapshot, space));
-        Self { snapshot, sweeps }
+        Self {
+            snapshot,
+            loose: LooseKeys::new(snapshot),
+            probe: Probe::default(),
+            graves: LooseKeys::new(snapshot),
+        }
     }
 
     pub(crate) fn documents(&mut self, rows: &[RowKey]) -> Result<Documents> {
@@ -120,46 +113,42 @@ impl<'a> DocumentReader<'a> {
             ranges: vec![0..0; rows.len()],
             ..Found::default()
         };
-        let mut missing = Vec::from_iter(rows.iter().copied().zip(0..));
-        missing.sort_unstable();
-        for sweep in &mut self.sweeps {
-            let mut scattered = Vec::new();
-            for mut stretch in missing.chunk_by(|(one, _), (next, _)| is_near(*one, *next)) {
-                if stretch.len() >= SWEPT_ROWS_MIN && !found.is_too_much() {
-                    // It may fail at a key that is not wanted. Otherwise the look-up fails too.
-                    _ = sweep.read(&mut stretch, |index, record| {
-                        match record {
-                            Some(record) => found.add(index, record)?,
-                            None => found.forget(index),
-                        }
-                        Ok(!found.is_too_much())
-                    });
-                    for (_, index) in stretch {
-                        found.forget(*index);
-                    }
-                }
-                scattered.extend(stretch);
+        let mut sorted = Vec::from_iter(rows.iter().copied().zip(0..));
+        sorted.sort_unstable();
+        self.loose.expect(rows.len());
+        self.graves.expect(rows.len());
+        for (row, index) in sorted {
+            self.read(row, |row| found.add(index, row))?;
+            if found.records.len() > TOGETHER_BYTES_MAX {
+                return Ok(None);
             }
-            look_up(self.snapshot, sweep.space, &scattered, &mut found)?;
-            missing.retain(|(_, index)| found.ranges[*index].is_empty());
         }
-        Ok((!found.is_too_much()).then_some(found))
+        Ok(Some(found))
     }
-}
 
-/// `rows` are in order, each with its place among the documents.
-fn look_up(
-    snapshot: &Snapshot,
-    space: u8,
-    rows: &[(RowKey, usize)],
-    found: &mut Found,
-) -> Result<()> {
-    let (sample, rest) = rows.split_at(rows.len().min(SAMPLE_ROWS));
-    for some in [sample].into_iter().chain(rest.chunks(LOOK_UPS_AT_ONCE)) {
-        if !some.is_empty() && !found.is_too_much() {
-            let wanted = Vec::from_iter(some.iter().map(|(row, _)| keys::row(space, *row)));
-            snapshot.read_sorted(&wanted, |number, bytes| found.add(some[number].1, bytes))?;
+    /// Calls `found` with the row, visible or not, if it is stored.
+    #[inline]
+    fn read(
+        &mut self,
+        row: RowKey,
+        mut found: impl FnMut(StoredRow<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let loose = self.loose.read(&keys::row(keys::DOCUMENT, row), |record| {
+            let is_marker = record == MARKER && row.table >= TableId::FIRST_USER;
+            (!is_marker).then(|| found(StoredRow::Loose(Record(record))))
+        });
+        match loose? {
+            Some(Some(outcome)) => return outcome,
+            Some(None) => {}
+            None => {
+                let stored = self.probe.visible(self.snapshot.layers(), row);
+                if let Some(row) = stored.map_err(|error| self.snapshot.engine().note(error))? {
+                    return found(row);
+                }
+            }
         }
+        let read = |record: &[u8]| found(StoredRow::Loose(Record(record)));
+        let grave = self.graves.read(&keys::row(keys::GRAVE, row), read)?;
+        grave.unwrap_or(Ok(()))
     }
-    Ok(())
 }

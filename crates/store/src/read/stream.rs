@@ -10,9 +10,10 @@ use std::sync::Arc;
 use siding_crdt::{Record, RowId};
 use siding_disk::Result;
 
-use crate::packs::format::Pack;
-use crate::read::packed_rows::{Found, RowMerger, StoredRow};
+use crate::packs::format::StoredRow;
 use crate::read::snapshot::{Cursor, Snapshot};
+use crate::read::stored_rows::{self, RowMerger};
+use crate::segments::group::Group;
 
 const BATCH_ROWS: usize = 1024;
 /// For the loose rows of a batch, which can be of any length.
@@ -22,8 +23,9 @@ const BATCH_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub(crate) struct RowBatch {
     rows: Vec<(RowId, Place)>,
-    packs: Vec<Arc<Pack>>,
-    /// The records of the loose rows.
+    /// The groups of its packed rows. One may come several times.
+    packs: Vec<Arc<Group>>,
+    /// The records of the other rows.
     records: Vec<u8>,
 }
 
@@ -54,10 +56,31 @@ impl RowBatch {
                 &self.records[range.start as usize..range.end as usize],
             )),
             Place::Packed { pack, number } => {
-                StoredRow::Packed(self.packs[usize::from(*pack)].row(usize::from(*number)))
+                self.packs[usize::from(*pack)].row(usize::from(*number))
             }
         };
         (*id, row)
+    }
+
+    #[inline(always)]
+    fn hold(&mut self, group: &Arc<Group>, number: usize) -> Place {
+        if !self.packs.last().is_some_and(|it| Arc::ptr_eq(it, group)) {
+            if let StoredRow::Loose(record) = group.row(number) {
+                return self.hold_record(record.0);
+            }
+            self.packs.push(group.clone());
+        }
+        Place::Packed {
+            pack: (self.packs.len() - 1) as u16,
+            number: number as u8,
+        }
+    }
+
+    fn hold_record(&mut self, record: &[u8]) -> Place {
+        let start = self.records.len() as u32;
+        self.records.extend_from_slice(record);
+        let end = u32::try_from(self.records.len()).expect("a row is under 4 GB");
+        Place::Loose(start..end)
     }
 }
 
@@ -71,8 +94,8 @@ impl Stream {
     /// Over the rows with keys from `start` up to but not including `end`.
     pub fn new(snapshot: &Snapshot, start: &[u8], end: &[u8], caches_blocks: bool) -> Self {
         Self {
-            cursor: snapshot.stream_keys(&RowMerger::first_key(start), end, caches_blocks),
-            merger: RowMerger::new(start, end),
+            cursor: snapshot.stream_keys(start, end, caches_blocks),
+            merger: RowMerger::new(snapshot, start, end),
         }
     }
 
@@ -85,26 +108,13 @@ impl Stream {
             && let Some((key, found)) = self.merger.next(&mut self.cursor)?
         {
             let place = match found {
-                Found::Packed(number) => {
-                    let pack = self.merger.pack();
-                    if batch
-                        .packs
-                        .last()
-                        .is_none_or(|last| !Arc::ptr_eq(last, pack))
-                    {
-                        batch.packs.push(pack.clone());
-                    }
-                    Place::Packed {
-                        pack: (batch.packs.len() - 1) as u16,
-                        number: number as u8,
-                    }
+                stored_rows::Place::Loose => {
+                    batch.hold_record(self.cursor.current().expect("it is on the row").1)
                 }
-                Found::Loose => {
-                    let (_, record) = self.cursor.current().expect("it is on the row");
-                    let start = batch.records.len() as u32;
-                    batch.records.extend_from_slice(record);
-                    let end = u32::try_from(batch.records.len()).expect("a row is under 4 GB");
-                    Place::Loose(start..end)
+                stored_rows::Place::Layers => {
+                    let note = |error| self.cursor.snapshot().engine().note(error);
+                    let (group, number) = self.merger.layers.take().map_err(note)?;
+                    batch.hold(group, number)
                 }
             };
             batch.rows.push((key.row, place));

@@ -99,7 +99,11 @@ impl LayerCursor {
         };
         self.key = key_of(row);
         let (_, source) = self.rows[self.rows.len() - 1];
-        if self.fingers.sources[source as usize].entry.members.are_markers {
+        if self.fingers.sources[source as usize]
+            .entry
+            .members
+            .are_markers
+        {
             self.skip();
             return Ok(Some((&self.key, MARKER)));
         }
@@ -128,7 +132,10 @@ impl LayerCursor {
     #[inline(always)]
     pub(crate) fn take(&mut self) -> Result<(&Arc<Group>, usize)> {
         let (source, number) = self.take_place()?;
-        Ok((self.groups[source].as_ref().expect("it was just read"), number))
+        Ok((
+            self.groups[source].as_ref().expect("it was just read"),
+            number,
+        ))
     }
 
     #[inline(always)]
@@ -169,7 +176,8 @@ impl LayerCursor {
             self.list_rows();
             if self.window == last || self.window == Window::of(*self.wanted.start()) {
                 let (window, wanted) = (self.window, &self.wanted);
-                self.rows.retain(|(ending, _)| wanted.contains(&window.row(*ending)));
+                self.rows
+                    .retain(|(ending, _)| wanted.contains(&window.row(*ending)));
             }
         }
         Ok(())
@@ -200,9 +208,11 @@ impl LayerCursor {
             return;
         }
         for (number, members) in (0..).zip(members) {
-            self.rows.extend(members.endings().map(|ending| (ending, number)));
+            self.rows
+                .extend(members.endings().map(|ending| (ending, number)));
         }
-        self.rows.sort_unstable_by_key(|(ending, number)| (Reverse(*ending), *number));
+        self.rows
+            .sort_unstable_by_key(|(ending, number)| (Reverse(*ending), *number));
         self.rows.dedup_by_key(|(ending, _)| *ending);
         if !self.gives_markers {
             let is_marker = |number: u32| sources[number as usize].entry.members.are_markers;

@@ -76,7 +76,10 @@ impl Encoder {
     /// Makes groups of the rows that it has held back.
     pub(super) fn close_window(&mut self) {
         self.held.sort_by_key(Held::family);
-        for rows in self.held.chunk_by(|one, next| one.family() == next.family()) {
+        for rows in self
+            .held
+            .chunk_by(|one, next| one.family() == next.family())
+        {
             let packed = self.out.put_pack(rows, &self.records);
             let mut slots = 0;
             let mut plain = rows.iter().filter(|it| packed & it.bit() == 0).peekable();
@@ -128,7 +131,11 @@ impl Groups {
             is_pack,
             is_compressed,
         };
-        let body = if is_compressed { &self.compressed } else { body };
+        let body = if is_compressed {
+            &self.compressed
+        } else {
+            body
+        };
         let window = Window::of(like.row);
         let offset = u32::try_from(self.frames.len()).expect("an encoder is emptied often");
         let length = group::put(&mut self.frames, window, members, form, body);
@@ -154,4 +161,3 @@ impl Groups {
         pays
     }
 }
-

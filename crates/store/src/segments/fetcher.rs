@@ -3,7 +3,7 @@
 use siding_disk::Result;
 
 use crate::segments::frame::Extent;
-use crate::segments::group::{Group, Entry};
+use crate::segments::group::{Entry, Group};
 use crate::segments::reader::{SegmentReader, read_extent};
 
 /// A group follows the last if no more than this lies between.
@@ -24,7 +24,12 @@ pub(super) struct Fetcher {
 
 impl Fetcher {
     /// It holds no more than `ahead_max` bytes beside the group.
-    pub(super) fn group(&mut self, segment: &SegmentReader, entry: &Entry, ahead_max: u64) -> Result<Group> {
+    pub(super) fn group(
+        &mut self,
+        segment: &SegmentReader,
+        entry: &Entry,
+        ahead_max: u64,
+    ) -> Result<Group> {
         let offset = entry.extent.offset;
         let bytes = self.read(segment, entry.extent, ahead_max)?;
         Group::decode(bytes, offset)
@@ -43,9 +48,13 @@ impl Fetcher {
             return Ok(bytes.to_vec());
         }
         let ahead_end = self.start + self.ahead.len() as u64;
-        let follows = offset.abs_diff(last_end) <= GAP_BYTES_MAX
-            || (self.start..ahead_end).contains(&offset);
-        self.streak = if follows { self.streak.saturating_add(1) } else { 0 };
+        let follows =
+            offset.abs_diff(last_end) <= GAP_BYTES_MAX || (self.start..ahead_end).contains(&offset);
+        self.streak = if follows {
+            self.streak.saturating_add(1)
+        } else {
+            0
+        };
         let wanted = (length << self.streak.min(16)).min(ahead_max);
         if self.streak >= STREAK_MIN && wanted >= 2 * length {
             let wanted = wanted.min(segment.length() - offset);

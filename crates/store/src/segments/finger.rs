@@ -57,7 +57,8 @@ impl Fingers {
         }
         // After an error this stays empty, so the fingers start afresh.
         if self.window.take().is_none_or(|last| window < last) {
-            self.fingers.resize_with(layers.layers().len(), Finger::default);
+            self.fingers
+                .resize_with(layers.layers().len(), Finger::default);
             for finger in &mut self.fingers {
                 finger.next = Window::default();
                 finger.enter_segment(0);

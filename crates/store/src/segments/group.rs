@@ -12,7 +12,6 @@ use std::ops::Range;
 
 use siding_crdt::bytes::{Reader, put_varint};
 use siding_crdt::{Record, RowKey};
-use siding_disk::Result;
 use smallvec::SmallVec;
 
 use crate::packs::format::{Pack, StoredRow};
@@ -50,7 +49,10 @@ pub(super) fn put(
     body: &[u8],
 ) -> u32 {
     frame::put(out, |out| {
-        let first = window.row(Ending::new(members.slots.trailing_zeros(), members.birthmark));
+        let first = window.row(Ending::new(
+            members.slots.trailing_zeros(),
+            members.birthmark,
+        ));
         out.extend_from_slice(&first.to_bytes());
         let has_several = !members.slots.is_power_of_two();
         if has_several {
@@ -110,7 +112,6 @@ pub(crate) struct Group {
     pub(super) window: Window,
     pub(super) members: Members,
     body: Body,
-    length: usize,
 }
 
 impl Group {
@@ -134,7 +135,7 @@ impl Group {
             0 => (bytes.len() - reader.0.len(), bytes),
             _ => (0, decompress(reader.0)?),
         };
-        let (length, tail) = (bytes.len(), Tail { bytes, start });
+        let tail = Tail { bytes, start };
         let body = if tag & IS_PACK == 0 {
             let records = find_records(tail.as_ref(), members)?;
             Body::Records(tail, records)
@@ -146,17 +147,21 @@ impl Group {
             window: Window::of(first),
             members,
             body,
-            length,
         })
     }
 
     /// Whether it has the rows that an index expects of it.
     #[inline]
-    pub(super) fn is_listed_as(&self, Entry { window, members, .. }: &Entry) -> bool {
+    pub(super) fn is_listed_as(
+        &self,
+        Entry {
+            window, members, ..
+        }: &Entry,
+    ) -> bool {
         self.window == *window
             && members.slots & !self.members.slots == 0
             && self.members.birthmark == members.birthmark
- && self.members.are_markers == members.are_markers
+            && self.members.are_markers == members.are_markers
     }
 
     /// The number of one of its rows.
@@ -173,14 +178,6 @@ impl Group {
                 let Range { start, end } = records[number];
                 StoredRow::Loose(Record(&bytes.as_ref()[start as usize..end as usize]))
             }
-        }
-    }
-
-    /// What it takes in memory, if it is not a pack. Only packs are sure to be small.
-    pub(crate) fn unpacked_bytes(&self) -> usize {
-        match self.body {
-            Body::Pack(_) => 0,
-            Body::Records(..) => self.length,
         }
     }
 }

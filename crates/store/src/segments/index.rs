@@ -213,7 +213,9 @@ impl Page {
     pub(super) fn seek(&self, start: usize, window: Window) -> usize {
         /// Ascending look-ups mostly find it within so many places.
         const NEAR: usize = 8;
-        let (rest, is_before) = (&self.entries[start..], |it: &Compact| self.window_of(it) < window);
+        let (rest, is_before) = (&self.entries[start..], |it: &Compact| {
+            self.window_of(it) < window
+        });
         if rest.get(NEAR).is_some_and(is_before) {
             return start + rest.partition_point(is_before);
         }
@@ -246,7 +248,10 @@ impl Footer {
         }
         let start = out.len();
         frame::put(out, |out| {
-            for (kind, section) in [(DIGEST, &self.digest.to_le_bytes()[..]), (ROW_PAGES, &pages)] {
+            for (kind, section) in [
+                (DIGEST, &self.digest.to_le_bytes()[..]),
+                (ROW_PAGES, &pages),
+            ] {
                 put_varint(out, kind);
                 put_sized(out, section);
             }

@@ -35,7 +35,11 @@ impl Probe {
 
     /// The row, unless the layers have nothing of it or a marker.
     #[inline]
-    pub(crate) fn visible(&mut self, layers: &Layers, row: RowKey) -> Result<Option<StoredRow<'_>>> {
+    pub(crate) fn visible(
+        &mut self,
+        layers: &Layers,
+        row: RowKey,
+    ) -> Result<Option<StoredRow<'_>>> {
         let source = self.locate(layers, row)?;
         let Some(source) = source.filter(|it| !it.entry.members.are_markers) else {
             return Ok(None);

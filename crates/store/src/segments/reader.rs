@@ -106,7 +106,10 @@ pub(super) fn read_footer(file: &SegmentFile, length: u64) -> Result<(Footer, u3
     let damage = || file.damage_at(length);
     let end = u32::try_from(length).map_err(|_| damage())?;
     let mut own_length = [0; 4];
-    file.read_at(&mut own_length, end.checked_sub(4).ok_or_else(damage)?.into())?;
+    file.read_at(
+        &mut own_length,
+        end.checked_sub(4).ok_or_else(damage)?.into(),
+    )?;
     let length = u32::from_le_bytes(own_length);
     let offset = end.checked_sub(length).ok_or_else(damage)?;
     let bytes = read_extent(file, Extent { offset, length })?;

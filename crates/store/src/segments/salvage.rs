@@ -62,7 +62,10 @@ impl Remains {
             let end = walk.groups.partition_point(|it| it.window <= summary.last);
             entries.extend(&walk.groups[first..end]);
             if end - first != summary.groups as usize {
-                let (first, last) = (summary.first.row(Ending::FIRST), summary.last.row(Ending::LAST));
+                let (first, last) = (
+                    summary.first.row(Ending::FIRST),
+                    summary.last.row(Ending::LAST),
+                );
                 gaps.push(key_of(first)..=key_of(last));
             }
         }
@@ -132,7 +135,10 @@ impl Walk {
                 continue;
             };
             let length = bytes.len() as u32;
-            if let Some(Group { window, members, .. }) = Group::decode(bytes, offset) {
+            if let Some(Group {
+                window, members, ..
+            }) = Group::decode(bytes, offset)
+            {
                 let extent = Extent { offset, length };
                 walk.groups.push(Entry {
                     window,

@@ -111,7 +111,8 @@ impl SegmentBuilder {
         let mut pages = Vec::new();
         while let Some(last) = entries.iter().take(PAGE_ENTRIES).next_back() {
             let page;
-            (page, entries) = entries.split_at(entries.partition_point(|it| it.window <= last.window));
+            (page, entries) =
+                entries.split_at(entries.partition_point(|it| it.window <= last.window));
             let start = out.len();
             let length = index::put_page(page, out);
             let offset = self.reserve(length as usize)?;

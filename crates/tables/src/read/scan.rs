@@ -485,7 +485,7 @@ impl Scan {
             .rows
             .get_or_insert_with(|| self.snapshot.stored.row_reader(TableId(self.table.oid)));
         let found = rows
-            .with_row(id, |record| self.decoder.decode_record(id, record, row))
+            .with_stored_row(id, |stored| self.decoder.decode_row(id, stored, row))
             .map_err(from_store)?;
         found.ok_or_else(|| {
             error!(
