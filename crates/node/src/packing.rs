@@ -1,4 +1,4 @@
-//! The thread that has the store pack its loose rows, so that scans stay quick and the disk small.
+//! The thread that has the store fold its loose rows into segments and rewrite those, so that scans stay quick and the disk small.
 
 use std::sync::Arc;
 use std::time::Duration;
