@@ -60,11 +60,8 @@ impl Shared {
         self.current.read().clone()
     }
 
-    /// The size that segments are cut at. A rewrite needs room for a few, so a small disk has small ones.
     pub(crate) fn segment_bytes(&self) -> u64 {
-        let disk = disk_size(self.engine.folder.path());
-        let fitting = disk.map_or(u64::MAX, |(_, total)| (total / 128).max(1 << 20));
-        self.options.segment_bytes().min(fitting)
+        self.engine.segment_bytes(&self.options)
     }
 
     /// Waits until no change of any size is under way, and keeps new ones from starting.

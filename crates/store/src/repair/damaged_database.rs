@@ -87,7 +87,7 @@ impl DamagedDatabase {
         let list = FileList::read(rows)?;
         database.read_tables(rows, &list)?;
         database.read_logs(rows)?;
-        if database.format == Format::Present {
+        if database.format > Format::Eleven {
             database.read_segments(rows, &list)?;
         }
         Ok(database)
@@ -330,8 +330,8 @@ impl DamagedDatabase {
     pub(crate) fn is_in_gap(&self, key: &[u8]) -> bool {
         let stored = Shape::of(key).map_or(key, |shape| shape.bucket_of(key));
         let is_in_gap = |key: &[u8]| self.has_gap_between(key, key);
-        let pack = Window::of_row(key).filter(|_| self.format != Format::Present);
-        is_in_gap(stored) || pack.is_some_and(|window| is_in_gap(window.key()))
+        let is_pack_in_gap = |window: Window| self.has_gap_in_rocks(window.key(), window.key());
+        is_in_gap(stored) || Window::of_row(key).is_some_and(is_pack_in_gap)
     }
 
     /// The places of `lane`, after `from` and up to `to`, whose items lie in a gap. A peer can claim any number of places,
@@ -373,8 +373,12 @@ impl DamagedDatabase {
     }
 
     pub(crate) fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {
+        self.has_gap_in_rocks(first, last) || self.segments.has_gap_between(first, last)
+    }
+
+    fn has_gap_in_rocks(&self, first: &[u8], last: &[u8]) -> bool {
         let overlaps = |(gap, _): &(Gap, u64)| &gap.first[..] <= last && first <= &gap.last[..];
-        self.gaps.iter().any(overlaps) || self.segments.has_gap_between(first, last)
+        self.gaps.iter().any(overlaps)
     }
 
     /// How many visible rows `table` had. `None` if a part of that count may be lost, or be there twice.

@@ -13,7 +13,7 @@ use rocksdb::{
 };
 use siding_blobs::Blobs;
 use siding_crdt::Fingerprint;
-use siding_disk::{Error, Result, check_scratch_room};
+use siding_disk::{Error, Result, check_scratch_room, disk_size};
 use tempfile::TempPath;
 
 use crate::cache::{ChangedKeys, ChangedRanges, Pages};
@@ -377,6 +377,13 @@ impl Engine {
             self.look_at_room();
         }
         Ok(())
+    }
+
+    /// The size that segments are cut at. A rewrite needs room for a few, so a small disk has small ones.
+    pub(crate) fn segment_bytes(&self, options: &Options) -> u64 {
+        let disk = disk_size(self.folder.path());
+        let fitting = disk.map_or(u64::MAX, |(_, total)| (total / 128).max(1 << 20));
+        options.segment_bytes().min(fitting)
     }
 
     pub(crate) fn layers(&self) -> Arc<Layers> {

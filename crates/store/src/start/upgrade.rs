@@ -4,8 +4,8 @@
 //! the old release finds its own database untouched.
 //!
 //! ```text
-//! upgrade/         a folder of the present format, with the twin. It is thrown away at every start.
-//! rows.upgraded/   the finished twin. It takes the place of rows/ once FORMAT is the present one, and is thrown away until then.
+//! upgrade/           a folder of the present format, with the twin. It is thrown away at every start.
+//! rows.upgraded-N/   the finished twin, of format N. It takes the place of rows/ once FORMAT is N, and is thrown away until then.
 //! ```
 //!
 //! A database that is too damaged for that is set aside as it is, with a `FORMAT` of its own by which the salvage reads it.
@@ -41,6 +41,7 @@ use crate::store::Store;
 use crate::upgrade::{Format, Locals, Owner, node_id};
 
 pub(crate) const WORK: &str = "upgrade";
+/// Up to format 11 the finished twin had just this name, and a release took any for its own.
 const FINISHED: &str = "rows.upgraded";
 /// For the WAL and the other small files of the twin.
 const SLACK_BYTES: u64 = 8 << 20;
@@ -60,8 +61,13 @@ pub fn upgrade_folder(
         None => spare_format(&folder, options)?,
     };
     let format = Format::from_number(number)?;
+    // An earlier release may have been cut short too, after it had decided by moving its twin's FORMAT.
+    if folder.has(FINISHED) && !path.join(WORK).join(FORMAT_FILE).exists() {
+        put_in_place(&folder, FINISHED)?;
+    }
+    put_in_place(&folder, &finished(number))?;
     if format == Format::Present {
-        return put_in_place(&folder);
+        return Ok(remove(&path.join(WORK))?);
     }
     let began = Instant::now();
     tracing::info!(from = number, to = FORMAT, "upgrading the folder");
@@ -99,7 +105,8 @@ pub fn upgrade_folder(
             }
         }
     }
-    put_in_place(&folder)?;
+    put_in_place(&folder, &finished(FORMAT))?;
+    remove(&path.join(WORK))?;
     tracing::info!(seconds = began.elapsed().as_secs(), "upgraded the folder");
     Ok(())
 }
@@ -143,7 +150,7 @@ fn bytes_needed(folder: &Folder, format: Format) -> u64 {
     2 * copied + sorted + SLACK_BYTES
 }
 
-/// Leaves the upgraded database in [`FINISHED`], on disk.
+/// Leaves the upgraded database under the name [`finished`], on disk.
 fn make_twin(
     folder: &Folder,
     format: Format,
@@ -193,7 +200,7 @@ fn make_twin(
     }
     store.close();
     drop(store);
-    fs::rename(path.join("rows"), folder.path().join(FINISHED))?;
+    fs::rename(path.join("rows"), folder.path().join(finished(FORMAT)))?;
     sync_directory(path)?;
     folder.sync()
 }
@@ -300,20 +307,27 @@ fn leave_to_salvage(folder: &Folder, number: u32) -> Result<()> {
     folder.write_format()
 }
 
+fn finished(format: u32) -> String {
+    format!("{FINISHED}-{format}")
+}
+
 /// A crash on the way only starts this again.
-fn put_in_place(folder: &Folder) -> Result<()> {
-    if folder.has(FINISHED) {
+fn put_in_place(folder: &Folder, twin: &str) -> Result<()> {
+    if folder.has(twin) {
         // The old database may go only once no power cut can bring the old FORMAT back.
         folder.sync()?;
         remove(&folder.rows())?;
-        fs::rename(folder.path().join(FINISHED), folder.rows())?;
+        fs::rename(folder.path().join(twin), folder.rows())?;
         folder.sync()?;
     }
-    Ok(remove(&folder.path().join(WORK))?)
+    Ok(())
 }
 
 fn discard_work(folder: &Folder) -> Result<()> {
     remove(&folder.path().join(FINISHED))?;
+    remove(&folder.path().join(finished(FORMAT)))?;
+    // Without the FORMAT in the work, what is left of a twin would pass for one that was decided on.
+    folder.sync()?;
     remove(&folder.path().join(WORK))?;
     folder.sync()
 }
