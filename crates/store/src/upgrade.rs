@@ -89,7 +89,9 @@ impl Format {
             Self::Four => postcard::from_bytes::<format_4::StoredHead>(bytes)
                 .map(|head| format_7::StoredHead::from(head).into()),
             Self::Seven => postcard::from_bytes::<format_7::StoredHead>(bytes).map(Head::from),
-            Self::Eight | Self::Nine | Self::Ten | Self::Eleven | Self::Present => postcard::from_bytes(bytes),
+            Self::Eight | Self::Nine | Self::Ten | Self::Eleven | Self::Present => {
+                postcard::from_bytes(bytes)
+            }
         };
         head.map_err(|_| Error::damaged("a head"))
     }

@@ -84,7 +84,11 @@ impl DamagedSegments {
             let mut listing = list.listings.get(&name.number);
             let length = name.path_in(rows).metadata()?.len();
             let remains = Remains::read(&file, length)?;
-            if remains.seal.zip(listing).is_some_and(|(seal, it)| seal != it.seal) {
+            if remains
+                .seal
+                .zip(listing)
+                .is_some_and(|(seal, it)| seal != it.seal)
+            {
                 // It is another file, which only a listing that is out of date excuses.
                 if !list.is_in_doubt {
                     continue;
@@ -93,9 +97,12 @@ impl DamagedSegments {
             }
             missing.remove(&name.number);
             let bounds = listing.map_or_else(every_row, |it| it.first..=it.last);
-            gaps.extend(remains.gaps.iter().map(|gap| {
-                *gap.start().max(bounds.start())..=*gap.end().min(bounds.end())
-            }));
+            gaps.extend(
+                remains
+                    .gaps
+                    .iter()
+                    .map(|gap| *gap.start().max(bounds.start())..=*gap.end().min(bounds.end())),
+            );
             sources.push(Source {
                 file,
                 remains,
@@ -141,7 +148,9 @@ impl DamagedSegments {
 
     pub(super) fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {
         let next = self.gaps.partition_point(|gap| &gap.end()[..] < first);
-        self.gaps.get(next).is_some_and(|gap| &gap.start()[..] <= last)
+        self.gaps
+            .get(next)
+            .is_some_and(|gap| &gap.start()[..] <= last)
     }
 
     /// In the order of their keys.

@@ -33,6 +33,10 @@ impl Probe {
         Ok(source.is_some_and(|it| !it.entry.members.are_markers))
     }
 
+    pub(crate) fn has_record_or_marker(&mut self, layers: &Layers, row: RowKey) -> Result<bool> {
+        Ok(self.locate(layers, row)?.is_some())
+    }
+
     /// The row, unless the layers have nothing of it or a marker.
     #[inline]
     pub(crate) fn visible(

@@ -23,6 +23,8 @@ use crate::packs::{MARKER, Window};
 use crate::segments::Key;
 use crate::segments::file::SegmentFolder;
 use crate::segments::list::{Layers, Segment, Swap};
+use crate::segments::probe::Probe;
+use crate::segments::window::row_of;
 use crate::segments::writer::{PartWriter, SegmentBuilder};
 
 /// A quiet node lets so many layers stand, unless the lowest is due.
@@ -192,16 +194,18 @@ impl Step {
     ) -> Result<Vec<u8>> {
         let mut rows = inputs.cursor(&[keys::DOCUMENT], limit);
         let (mut output, mut window) = (Output::new(folder, self.base_rank)?, None);
+        let mut beneath = Probe::default();
         while let Some((key, record)) = rows.advance()? {
             let last_window = std::mem::replace(&mut window, Window::of_row(key));
-            if window != last_window && output.part.bytes() >= self.segment_bytes {
+            let is_long_enough = window != last_window && output.part.bytes() >= self.segment_bytes;
+            if is_long_enough || output.part.is_file_full() {
                 written.extend(output.finish()?);
                 if key > first_waiting {
                     return Ok(key.to_vec());
                 }
                 output = Output::new(folder, self.base_rank)?;
             }
-            if record != MARKER || self.below.may_have(key) {
+            if record != MARKER || beneath.has_visible(&self.below, row_of(key))? {
                 output.part.add(key, record)?;
             }
         }

@@ -146,6 +146,12 @@ impl PartWriter {
         self.part.bytes + self.encoder.bytes() as u64
     }
 
+    /// Whether the file, which other parts share, is to take no more rows. That leaves room for those that are on their way.
+    #[inline]
+    pub(crate) fn is_file_full(&self) -> bool {
+        self.builder.length.load(Ordering::Relaxed) + self.encoder.bytes() as u64 >= 1 << 30
+    }
+
     pub(crate) fn finish(mut self) -> Result<Part> {
         self.encoder.close_window();
         self.write()?;

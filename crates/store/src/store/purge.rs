@@ -27,7 +27,10 @@ impl Store {
     pub fn purge_if_due(&self) -> Result<()> {
         let last = (self.snapshot()).read(keys::PURGED_AT, |it| Reader(it).u64())?;
         let now = (self.options().clock)();
-        if last.flatten().is_some_and(|it| it.abs_diff(now) < INTERVAL_MICROS) {
+        if last
+            .flatten()
+            .is_some_and(|it| it.abs_diff(now) < INTERVAL_MICROS)
+        {
             return Ok(());
         }
         self.rewrite_files()

@@ -112,14 +112,14 @@ pub(crate) enum Offered {
     Taken,
     /// It is taken, and its loose key must be deleted.
     ReplacesLooseKey,
-    /// It has come out of order, and must be written loose.
+    /// It must be written loose. It has come out of order, or small changes to long rows have filled the file.
     Refused,
 }
 
 impl RangeWriter {
     #[inline]
     pub(crate) fn offer(&mut self, key: &Key, record: &[u8]) -> Offered {
-        if self.last.is_some_and(|last| last >= *key) {
+        if self.last.is_some_and(|last| last >= *key) || self.part.is_file_full() {
             return Offered::Refused;
         }
         self.last = Some(*key);
