@@ -743,6 +743,8 @@ impl FileList {
             is_whole: current.is_some() && !is_list_damaged(rows).unwrap_or(true),
             ..Self::default()
         };
+        let has_watermark = |(number, _): &(u64, _)| Level::read(rows).length_of_list(*number) > 0;
+        let is_end_known = current.as_ref().is_some_and(has_watermark);
         let mut paths = Vec::from_iter(current.map(|(_, path)| path));
         if paths.is_empty() {
             let newest = numbered_files(rows, LIST_PREFIX, "")?.pop_last();
@@ -770,7 +772,8 @@ impl FileList {
                 }
             }
         }
-        list.is_whole &= !list.files.is_empty();
+        // A young database has all in its log and its segments.
+        list.is_whole &= is_end_known || !list.files.is_empty();
         Ok(list)
     }
 

@@ -16,3 +16,4 @@ mod packs;
 mod pages;
 mod publishing;
 mod random_work;
+mod segment_faults;
