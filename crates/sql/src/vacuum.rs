@@ -46,7 +46,7 @@ pub fn rewrite_files(runner: &Runner, tables: &[(Name, Vec<String>)]) -> Result<
     let thread = std::thread::Builder::new().name("purge".into());
     (thread.stack_size(STACK_BYTES))
         .spawn(move || _ = done.send(store.purge()))
-        .map_err(|error| from_store(error.into()))?;
+        .map_err(|error| from_store(error))?;
     loop {
         match outcome.recv_timeout(INTERRUPT_INTERVAL) {
             Ok(purged) => return purged.map_err(from_store),

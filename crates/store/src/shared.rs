@@ -11,7 +11,6 @@ use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use siding_crdt::{NodeKey, ScopeSet};
-use siding_disk::disk_size;
 
 use crate::options::Options;
 use crate::read::recent::Recent;
