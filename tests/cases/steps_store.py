@@ -92,8 +92,9 @@ def folder_mb(node):
 
 
 def tables(node):
-    """RocksDB's files, the largest last."""
-    return sorted((node.dir / "rows").glob("*.sst"), key=lambda path: path.stat().st_size)
+    """RocksDB's tables and the segments, the largest last."""
+    rows = node.dir / "rows"
+    return sorted([*rows.glob("*.sst"), *rows.glob("*.seg")], key=lambda path: path.stat().st_size)
 
 
 def limping_tablet(f):

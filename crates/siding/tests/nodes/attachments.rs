@@ -55,7 +55,10 @@ fn lose_database(tablet: &mut Node) {
     tablet.kill();
     for entry in fs::read_dir(tablet.data().join("rows")).unwrap() {
         let file = entry.unwrap().path();
-        if file.extension() == Some("sst".as_ref()) || file.extension() == Some("log".as_ref()) {
+        if ["sst", "seg", "log"]
+            .iter()
+            .any(|kind| file.extension() == Some(kind.as_ref()))
+        {
             fs::remove_file(file).unwrap();
         }
     }

@@ -16,14 +16,14 @@ const LOAD: &str = "
     INSERT INTO readings (value) SELECT md5(n::text) || md5((-n)::text) FROM generate_series(1, 10000) AS n;";
 const TOTALS: &str = "SELECT count(*), sum(length(value)) FROM readings";
 
-/// Changes a byte among the rows of the stopped node's largest table file.
+/// Changes a byte among the rows of the stopped node's segment.
 fn spoil(node: &Node) {
     let files = fs::read_dir(node.data().join("rows"))
         .unwrap()
         .map(|entry| entry.unwrap().path());
-    let tables = files.filter(|path| path.extension().is_some_and(|extension| extension == "sst"));
+    let segments = files.filter(|path| path.extension() == Some("seg".as_ref()));
     let has_rows = |bytes: &[u8]| bytes.windows(8).position(|window| window == b"c4ca4238");
-    let found = tables
+    let found = segments
         .map(|path| (fs::read(&path).unwrap(), path))
         .find(|(bytes, _)| has_rows(bytes).is_some());
     let (mut bytes, path) = found.expect("a file has the first row");
@@ -71,7 +71,10 @@ fn a_damaged_tablet_delivers_its_commits_in_a_scope_that_it_has_lost_meanwhile()
     // Only its log is left, so it does not even know which scopes it held.
     for file in fs::read_dir(tablet.data().join("rows")).unwrap() {
         let path = file.unwrap().path();
-        if path.extension().is_some_and(|extension| extension == "sst") {
+        if path
+            .extension()
+            .is_some_and(|extension| extension == "sst" || extension == "seg")
+        {
             fs::remove_file(path).unwrap();
         }
     }
@@ -244,7 +247,7 @@ fn logins_after_losing_the_log_and(spares: &[&str]) -> Vec<String> {
 }
 
 /// Each kind of file in a node's folder, by a part of its path.
-const KINDS: [&str; 12] = [
+const KINDS: [&str; 13] = [
     ".sst",
     ".log",
     "MANIFEST",
@@ -257,6 +260,7 @@ const KINDS: [&str; 12] = [
     "enrolment",
     "server.crt",
     "server.key",
+    ".seg",
 ];
 
 fn files_of_kind(node: &Node, kind: &str) -> Vec<PathBuf> {
@@ -408,7 +412,10 @@ fn a_salvage_with_no_peer_keeps_the_scopes_that_were_gained_after_enrolment() {
         // Only its log is left.
         for file in fs::read_dir(tablet.data().join("rows")).unwrap() {
             let path = file.unwrap().path();
-            if path.extension().is_some_and(|extension| extension == "sst") {
+            if path
+                .extension()
+                .is_some_and(|extension| extension == "sst" || extension == "seg")
+            {
                 fs::remove_file(path).unwrap();
             }
         }

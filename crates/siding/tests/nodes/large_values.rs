@@ -664,7 +664,10 @@ fn a_node_whose_database_is_replaced_keeps_its_large_values() {
         let orphan = format!("ffffffff{}", &name[8..]);
         fs::copy(&own, own.with_file_name(&orphan)).unwrap();
         for file in files_in(&tablet.data().join("rows")) {
-            if file.extension() == Some("sst".as_ref()) {
+            if file
+                .extension()
+                .is_some_and(|it| it == "sst" || it == "seg")
+            {
                 fs::remove_file(file).unwrap();
             }
         }

@@ -35,6 +35,7 @@ use crate::rocks::log_files::{
 use crate::rocks::packed::Shape;
 use crate::rocks::table_file::{Change, Gap, Kind, TableFile};
 use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list, last_copy};
+use crate::segments::file::Moment;
 use crate::segments::list::Listing;
 use crate::upgrade::{Format, format_of_damaged};
 use crate::write::positions::EmptyPlaces;
@@ -101,10 +102,13 @@ impl DamagedDatabase {
             is_in_doubt: self.may_lack_tables
                 || self.is_order_in_doubt()
                 || self.has_gap_in(keys::SEGMENT),
-            last_sequence: if files.is_whole || files.has_every_commit {
-                logged.chain(flushed).fold(files.last_sequence, u64::max)
-            } else {
-                u64::MAX
+            reached: Moment {
+                sequence: if files.is_whole || files.has_every_commit {
+                    logged.chain(flushed).fold(files.last_sequence, u64::max)
+                } else {
+                    u64::MAX
+                },
+                writes: Level::read(rows).writes,
             },
         };
         self.scan(keys::SEGMENT, |key, value| {

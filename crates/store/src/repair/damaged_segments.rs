@@ -20,7 +20,7 @@ use siding_disk::{Error, Result};
 
 use crate::keys;
 use crate::segments::Key;
-use crate::segments::file::{REWRITTEN, SegmentFile, SegmentFolder, SegmentName};
+use crate::segments::file::{Moment, REWRITTEN, SegmentFile, SegmentFolder, SegmentName};
 use crate::segments::list::Listing;
 use crate::segments::salvage::Remains;
 
@@ -29,15 +29,19 @@ pub(super) struct ReadableList {
     pub(super) listings: BTreeMap<u64, Listing>,
     /// Whether those may be too few, too many or out of date.
     pub(super) is_in_doubt: bool,
-    /// No change with a higher number was ever made, unless it was in a log that is lost.
-    pub(super) last_sequence: u64,
+    /// Every change that was acknowledged is within one of these two counts.
+    pub(super) reached: Moment,
 }
 
 impl ReadableList {
     fn may_have_had(&self, name: &SegmentName) -> bool {
-        let has_gone_on = |sequence| sequence == REWRITTEN || sequence < self.last_sequence;
+        let has_gone_on = |it: Moment| {
+            it == REWRITTEN
+                || it.sequence < self.reached.sequence
+                || it.writes < self.reached.writes
+        };
         self.listings.contains_key(&name.number)
-            || (self.is_in_doubt && name.sequence.is_some_and(has_gone_on))
+            || (self.is_in_doubt && name.moment.is_some_and(has_gone_on))
     }
 }
 
@@ -201,8 +205,8 @@ impl DamagedSegments {
                 continue;
             };
             newest_above = Some(file.number);
-            let sequence = file.sequence().filter(|it| *it != REWRITTEN);
-            row.sequence = row.sequence.max(sequence.unwrap_or(u64::MAX));
+            let moment = file.moment().filter(|it| *it != REWRITTEN);
+            row.sequence = row.sequence.max(moment.map_or(u64::MAX, |it| it.sequence));
             row.records.extend(Some(record).filter(|it| !it.is_empty()));
         }
         row

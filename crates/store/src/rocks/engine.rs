@@ -38,7 +38,7 @@ use crate::rocks::tuning::{
 use crate::rocks::wal_padding::{END_OF_WRITE, WalPadding};
 use crate::rocks::watermark::{Level, Watermark, last_copy};
 use crate::segments;
-use crate::segments::file::{REWRITTEN, SegmentFolder};
+use crate::segments::file::{Moment, REWRITTEN, SegmentFolder};
 use crate::segments::list::{Layers, Segment, Swap};
 use crate::segments::rewrite::Passes;
 use crate::size::Size;
@@ -403,13 +403,16 @@ impl Engine {
         let layers = Arc::new(self.layers().after(swap));
         let is_rewrite =
             !swap.removed.is_empty() || swap.added.iter().any(|it| it.listing.is_trimmed);
-        let sequence = if is_rewrite {
+        let moment = if is_rewrite {
             REWRITTEN
         } else {
-            self.db.latest_sequence_number()
+            Moment {
+                sequence: self.db.latest_sequence_number(),
+                writes: self.logged_writes.load(Ordering::Relaxed),
+            }
         };
         for segment in &swap.added {
-            segment.file().name_after(sequence)?;
+            segment.file().name_after(moment)?;
         }
         let written = write();
         // After any other error the write may be on disk, and only the next start can tell.

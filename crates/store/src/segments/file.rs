@@ -1,15 +1,15 @@
 //! The life of a segment's file, which lies among RocksDB's in `rows/`.
 //!
 //! ```text
-//! NUMBER-RANK.new            being written
-//! NUMBER-RANK-SEQUENCE.seg   whole, and renamed just before the write that lists it
+//! NUMBER-RANK.new                   being written
+//! NUMBER-RANK-SEQUENCE-WRITES.seg   whole, and renamed just before the write that lists it
 //! ```
 //!
 //! Only the list says whether a file is a part of the database. One that is not on it is deleted when its last reader lets
 //! go, or else by the next start. A start finds a file under either name, so the renaming needs no fsync.
 //!
-//! The names are for a salvage that has lost the list. SEQUENCE is RocksDB's number of the last change before the file's
-//! rows came, so it tells which loose keys are older, and whether the file was ever listed.
+//! The names are for a salvage that has lost the list. The last two numbers are the [`Moment`] of the renaming, which tells
+//! what loose keys are older, and whether the file was ever listed.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -23,15 +23,27 @@ use parking_lot::Mutex;
 use siding_disk::{Error, Result, check_scratch_room};
 use siding_platform::files::{FileExt, is_bad_sector, sync_directory};
 
-/// The SEQUENCE of a file that a rewrite has made. It brings no change, so it does no harm if it was never listed.
-pub(crate) const REWRITTEN: u64 = 0;
+/// How far RocksDB had come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Moment {
+    /// The number of its last change.
+    pub(crate) sequence: u64,
+    /// How many writes its log had ever had. The watermark has this too.
+    pub(crate) writes: u64,
+}
+
+/// That of a file which a rewrite has made. It brings no change, so it does no harm if it was never listed.
+pub(crate) const REWRITTEN: Moment = Moment {
+    sequence: 0,
+    writes: 0,
+};
 
 #[derive(Clone, Copy)]
 pub(crate) struct SegmentName {
     pub(crate) number: u64,
     pub(crate) rank: u64,
     /// `None` while it is being written.
-    pub(crate) sequence: Option<u64>,
+    pub(crate) moment: Option<Moment>,
 }
 
 impl SegmentName {
@@ -49,23 +61,27 @@ impl SegmentName {
     fn parse(name: &str) -> Option<Self> {
         let (stem, extension) = name.split_once('.')?;
         let numbers: Option<Vec<u64>> = stem.split('-').map(|it| it.parse().ok()).collect();
-        let (number, rank, sequence) = match (&numbers?[..], extension) {
+        let (number, rank, moment) = match (&numbers?[..], extension) {
             (&[number, rank], "new") => (number, rank, None),
-            (&[number, rank, sequence], "seg") => (number, rank, Some(sequence)),
+            (&[number, rank, sequence, writes], "seg") => {
+                (number, rank, Some(Moment { sequence, writes }))
+            }
             _ => return None,
         };
         Some(Self {
             number,
             rank,
-            sequence,
+            moment,
         })
     }
 
     pub(crate) fn path_in(self, rows: &Path) -> PathBuf {
         let Self { number, rank, .. } = self;
-        rows.join(match self.sequence {
+        rows.join(match self.moment {
             None => format!("{number:06}-{rank}.new"),
-            Some(sequence) => format!("{number:06}-{rank}-{sequence}.seg"),
+            Some(Moment { sequence, writes }) => {
+                format!("{number:06}-{rank}-{sequence}-{writes}.seg")
+            }
         })
     }
 }
@@ -98,7 +114,7 @@ impl SegmentFolder {
         let name = SegmentName {
             number: self.next_number(),
             rank,
-            sequence: None,
+            moment: None,
         };
         let file = File::create_new(name.path_in(&self.rows))?;
         Ok(self.wrap(name, file, false))
@@ -119,7 +135,7 @@ impl SegmentFolder {
         Arc::new(SegmentFile {
             rank: name.rank,
             number: name.number,
-            sequence: Mutex::new(name.sequence),
+            moment: Mutex::new(name.moment),
             folder: self.clone(),
             file,
             is_kept: AtomicBool::new(is_kept),
@@ -149,7 +165,7 @@ impl SegmentFolder {
 pub(crate) struct SegmentFile {
     pub(crate) rank: u64,
     pub(crate) number: u64,
-    sequence: Mutex<Option<u64>>,
+    moment: Mutex<Option<Moment>>,
     folder: Arc<SegmentFolder>,
     file: File,
     is_kept: AtomicBool,
@@ -185,16 +201,16 @@ impl SegmentFile {
         Ok(())
     }
 
-    pub(crate) fn sequence(&self) -> Option<u64> {
-        *self.sequence.lock()
+    pub(crate) fn moment(&self) -> Option<Moment> {
+        *self.moment.lock()
     }
 
     /// Gives it its lasting name, unless it has that.
-    pub(crate) fn name_after(&self, sequence: u64) -> Result<()> {
-        let mut current = self.sequence.lock();
+    pub(crate) fn name_after(&self, moment: Moment) -> Result<()> {
+        let mut current = self.moment.lock();
         if current.is_none() {
-            fs::rename(self.path_with(None), self.path_with(Some(sequence)))?;
-            *current = Some(sequence);
+            fs::rename(self.path_with(None), self.path_with(Some(moment)))?;
+            *current = Some(moment);
         }
         Ok(())
     }
@@ -205,10 +221,10 @@ impl SegmentFile {
     }
 
     pub(crate) fn path(&self) -> PathBuf {
-        self.path_with(self.sequence())
+        self.path_with(self.moment())
     }
 
-    fn path_with(&self, sequence: Option<u64>) -> PathBuf {
+    fn path_with(&self, moment: Option<Moment>) -> PathBuf {
         let name = SegmentName {
             number: self.number,
             rank: self.rank,

@@ -95,7 +95,12 @@ fn write(folder: &Arc<SegmentFolder>, rank: u64, rows: &[(&Key, &Vec<u8>)]) -> S
     builder.finish(parts).unwrap().unwrap()
 }
 
-fn scan(layers: &Arc<Layers>, start: &[u8], end: &[u8], has_markers: bool) -> Result<Vec<(Key, Vec<u8>)>> {
+fn scan(
+    layers: &Arc<Layers>,
+    start: &[u8],
+    end: &[u8],
+    has_markers: bool,
+) -> Result<Vec<(Key, Vec<u8>)>> {
     let mut cursor = match has_markers {
         true => layers.cursor(start, end),
         false => layers.visible_rows(start, end),
@@ -120,7 +125,11 @@ fn any_bound(random: &mut StdRng, counters: u32) -> Vec<u8> {
 }
 
 /// Some of them are in several files, which may split a window, and some are trimmed.
-fn any_layers(folder: &Arc<SegmentFolder>, random: &mut StdRng, counters: u32) -> (Arc<Layers>, Rows) {
+fn any_layers(
+    folder: &Arc<SegmentFolder>,
+    random: &mut StdRng,
+    counters: u32,
+) -> (Arc<Layers>, Rows) {
     let (mut model, mut segments) = (Rows::new(), Vec::new());
     for rank in 0..random.random_range(0..7) {
         let count = 1 << random.random_range(0..12);
@@ -170,7 +179,11 @@ fn layers_answer_as_a_map_would() {
         let mut probe = Probe::default();
         for key in &wanted {
             let stored = model.get(key);
-            assert_eq!(layers.get(key, <[u8]>::to_vec).unwrap().as_ref(), stored, "seed {seed}");
+            assert_eq!(
+                layers.get(key, <[u8]>::to_vec).unwrap().as_ref(),
+                stored,
+                "seed {seed}"
+            );
             let visible = stored.filter(|record| *record != MARKER);
             assert_eq!(layers.may_have(key), visible.is_some(), "seed {seed}");
             let found = probe.visible(&layers, row_of(key)).unwrap();
@@ -192,7 +205,11 @@ impl Victim {
     fn new(random: &mut StdRng) -> Self {
         let place = tempfile::tempdir().unwrap();
         let rows = any_rows(random, 600, 2000);
-        let segment = write(&SegmentFolder::open(place.path()).unwrap(), 1, &Vec::from_iter(&rows));
+        let segment = write(
+            &SegmentFolder::open(place.path()).unwrap(),
+            1,
+            &Vec::from_iter(&rows),
+        );
         Self {
             rows,
             bytes: fs::read(segment.file().path()).unwrap(),
@@ -205,7 +222,10 @@ impl Victim {
         fs::write(self.segment.file().path(), bytes).unwrap();
         let listing = self.segment.listing.clone();
         let reader = SegmentReader::new(self.segment.file().clone(), &listing);
-        let layers = Layers::new(vec![Segment { listing, reader: reader.clone() }]);
+        let layers = Layers::new(vec![Segment {
+            listing,
+            reader: reader.clone(),
+        }]);
         (reader, Arc::new(layers))
     }
 
@@ -272,7 +292,10 @@ fn damage_gives_an_error_or_the_right_row_and_a_salvage_loses_only_what_it_has_h
             continue;
         }
         let (reader, layers) = victim.with(&bytes);
-        assert!(matches!(reader.verify(), Err(Error::Damaged(_))), "turn {turn}");
+        assert!(
+            matches!(reader.verify(), Err(Error::Damaged(_))),
+            "turn {turn}"
+        );
         let mut failures = 0;
         for (key, record) in &victim.rows {
             match layers.get(key, <[u8]>::to_vec) {
@@ -322,10 +345,15 @@ fn wrong_bytes_under_a_right_checksum_never_panic() {
         _ = (reader.verify(), scan(&layers, START, END, true));
         let mut probe = Probe::default();
         for key in victim.rows.keys().step_by(3) {
-            _ = probe.visible(&layers, row_of(key)).map(|row| row.map(|row| row.to_record()));
+            _ = probe
+                .visible(&layers, row_of(key))
+                .map(|row| row.map(|row| row.to_record()));
         }
         let file = victim.segment.file();
-        Remains::read(file, bytes.len() as u64).unwrap().rows(file).for_each(drop);
+        Remains::read(file, bytes.len() as u64)
+            .unwrap()
+            .rows(file)
+            .for_each(drop);
     }
 }
 

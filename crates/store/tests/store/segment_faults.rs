@@ -8,7 +8,9 @@ use rand::prelude::*;
 use siding_store::*;
 use tempfile::TempDir;
 
-use crate::damage::{copy_files, files_of_kind, largest, repair, segments, spoil, sync, tables};
+use crate::damage::{
+    copy_files, files_of_kind, largest, logged_segments, repair, segments, spoil, sync, tables,
+};
 use crate::node::*;
 use crate::random_work::{Contents, collect_all, commit_at_random, settle};
 
@@ -55,7 +57,7 @@ fn add_segments_of(other: &Path, rows: &Path) -> Vec<PathBuf> {
 /// Gives a segment the name that it had while it was written.
 fn undo_renaming(file: &Path) -> PathBuf {
     let name = file.file_name().unwrap().to_str().unwrap();
-    let first = file.with_file_name(format!("{}.new", name.rsplit_once('-').unwrap().0));
+    let first = file.with_file_name(format!("{}.new", name.rsplitn(3, '-').last().unwrap()));
     fs::rename(file, &first).unwrap();
     first
 }
@@ -106,7 +108,10 @@ fn a_crash_before_or_after_a_change_to_the_list_leaves_one_whole_state_and_no_st
                 }
             });
             assert!(contents(&node) == old, "seed {seed}");
-            assert_eq!(count_segments(&rows_of(&node)), count_segments(before.path()));
+            assert_eq!(
+                count_segments(&rows_of(&node)),
+                count_segments(before.path())
+            );
 
             node = put_back(node, &after, |rows| {
                 for file in segments(rows) {
@@ -117,7 +122,10 @@ fn a_crash_before_or_after_a_change_to_the_list_leaves_one_whole_state_and_no_st
                 late += add_segments_of(before.path(), rows).len();
             });
             assert!(contents(&node) == new, "seed {seed}");
-            assert_eq!(count_segments(&rows_of(&node)), count_segments(after.path()));
+            assert_eq!(
+                count_segments(&rows_of(&node)),
+                count_segments(after.path())
+            );
             node.store.read_through().unwrap();
             node.assert_sound();
             node = put_back(node, &after, |_| ());
@@ -234,7 +242,10 @@ fn salvage_after_random_harm(seed: u64) -> BTreeSet<bool> {
             node.store.salvage_alone()
         };
         let is_listed = salvaged.unwrap().has_losses;
-        assert!(values(&node) == expected || (is_listed && !has_copy), "{trial}");
+        assert!(
+            values(&node) == expected || (is_listed && !has_copy),
+            "{trial}"
+        );
         node.assert_sound();
         outcomes.insert(is_listed);
     }
@@ -265,7 +276,8 @@ fn with_the_list_lost_a_replaced_segment_brings_no_old_value_and_no_collected_ro
     node.delete(keys[0]);
     collect_all(&node);
     node.delete(keys[1]);
-    // Its fold is an ingestion, so only the change to the list is in the log.
+    // The last table then has only the rewrite.
+    let node = node.restart();
     node.store.rewrite_rows().unwrap();
     let (expected, node) = (node.rows(), node.restart());
     let node = node.restart_after(|rows| {
@@ -294,6 +306,18 @@ fn with_the_list_lost_the_segment_of_a_merge_that_a_crash_cut_short_is_left_out(
         assert_eq!(add_segments_of(after.path(), rows).len(), 1);
         fs::remove_file(tables(rows).pop().unwrap()).unwrap();
     });
+    node.store.salvage_alone().unwrap();
+    assert!(node.rows() == expected);
+}
+
+#[test]
+fn the_rows_of_a_commit_whose_record_in_the_log_is_lost_are_saved_from_its_segment() {
+    let node = uncompacted();
+    node.insert(Location::GLOBAL, 2000);
+    let rows = rows_of(&node);
+    assert_eq!(logged_segments(&rows).len(), 1);
+    let expected = node.rows();
+    let node = node.restart_after(|rows| cut_short(&largest(rows, |it| it.ends_with(".log")), 0));
     node.store.salvage_alone().unwrap();
     assert!(node.rows() == expected);
 }
@@ -431,7 +455,8 @@ fn collected_rows_and_dropped_scopes_leave_the_files_at_a_purge_and_within_a_wee
         if is_asked_for {
             node.store.purge().unwrap();
         } else {
-            node.skew.store(6 * DAY, std::sync::atomic::Ordering::Relaxed);
+            node.skew
+                .store(6 * DAY, std::sync::atomic::Ordering::Relaxed);
             node.store.trim_cuts().unwrap();
             node.store.purge_if_due().unwrap();
         }

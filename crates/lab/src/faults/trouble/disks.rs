@@ -174,7 +174,10 @@ impl Victim<'_> {
             _ if self.fleet.may_lose_folder(self.node) && self.random.random() => LOG,
             _ => [".sst", ".sst", "MANIFEST", "CURRENT"][self.random.random_range(0..4)],
         };
-        let (files, to) = (self.files_of_kind(kind), self.now());
+        let (mut files, to) = (self.files_of_kind(kind), self.now());
+        if kind == ".sst" {
+            files.extend(self.files_of_kind(".seg"));
+        }
         if !self.has_handed_over_everything() {
             return Ok(false);
         }
