@@ -4,7 +4,7 @@ import subprocess
 
 from rig import Skip, answer, case, fleet, listed, until
 from steps_photos import POSTGRES
-from steps_store import flip, salvage, tables
+from steps_store import salvage, spoil_rows
 from steps_strict import restart
 from steps_expiry import LOST
 
@@ -142,7 +142,7 @@ def salvage_drafts(f, *mode):
     tablet.rows("INSERT INTO drafts SELECT i, md5(i::text) || md5((-i)::text) FROM generate_series(1, 40000) i")
     restart(tablet)
     tablet.stop()
-    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 3)
+    spoil_rows(tablet, 33)
     said = salvage(f, tablet)
     tablet.start()
     count = tablet.one("SELECT count(*) FROM drafts")

@@ -9,7 +9,7 @@ from contextlib import ExitStack, suppress
 import psycopg
 from fleet import free_port
 from rig import answer, case, connect, until
-from steps_store import READINGS, flip, insert, log, preloaded, records, salvage, tables
+from steps_store import READINGS, flip, insert, log, preloaded, records, salvage, spoil_rows
 
 FAILING_SYNCS = """
 #include <errno.h>
@@ -124,7 +124,7 @@ def busy_tablet_restarts_for_damage(f):
     tablet.cut()
     tablet.rows(insert(100_001, 100_010))
     tablet.stop()
-    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 2)
+    spoil_rows(tablet, 50)
     with_failing_disk(f, tablet.start())
     f.require(until(lambda: "is damaged" in log(tablet), 60), "set-up: the damage was not found")
     with ExitStack() as stack:

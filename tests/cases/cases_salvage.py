@@ -3,8 +3,7 @@ import os
 import shutil
 import time
 
-from steps_store import (READINGS, comes_back, flip, folder_mb, insert, limping_tablet, log, manifest, preloaded, records, salvage,
-                         small_disk, tables)
+from steps_store import READINGS, comes_back, flip, folder_mb, insert, limping_tablet, log, manifest, preloaded, records, salvage, small_disk, spoil_rows, tables
 from steps_sync import CONTROL, back_up, comes_to, listening, restore
 from rig import LAN, Profile, Skip, answer, by_hand, case, connect, expected_failure, listed, until
 
@@ -24,7 +23,7 @@ def mend_without_end(f, depot, other):
     """The depot finds a bad block and sets its database aside. Its link to the other depot then goes."""
     other.cut()
     depot.stop()
-    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 5)
+    spoil_rows(depot, 20)
     depot.start()
     f.require(until(lambda: "is damaged" in log(depot), 30), "set-up: the damage was not found")
     other.heal(Profile(1, 200, 0))
@@ -291,7 +290,7 @@ def sequence_repeats_keys_that_a_repair_has_brought_back(f):
     mate.cut()
     depot.stop()
     depot.start().stop()
-    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 3)
+    spoil_rows(depot, 33)
     f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
     depot.start().ready()
     tablet.heal()
@@ -315,7 +314,7 @@ def mending_from_a_salvaged_peer_copies_its_holes(f):
     for node in other, depot:
         node.stop()
     for node, percent in (depot, 10), (other, 30):
-        flip(tables(node)[-1], tables(node)[-1].stat().st_size * percent // 100)
+        spoil_rows(node, percent)
     spoil_list(other)
     f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
     depot.start()
@@ -505,7 +504,7 @@ def mend_from_a_salvaged_peer(f, is_dismissed=False, misses_a_delete=False):
     if misses_a_delete:
         shutil.rmtree(other.dir), shutil.copytree(f.dir / "old", other.dir)
     for node, percent in (depot, 10), (other, 30):
-        flip(tables(node)[-1], tables(node)[-1].stat().st_size * percent // 100)
+        spoil_rows(node, percent)
     spoil_list(other)
     f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
     depot.start()
@@ -542,7 +541,7 @@ def rows_that_repair_brought_back_stay_listed_as_lost(f):
     """A depot is salvaged by itself, and a sound tablet gives its rows back. Neither may go on listing them as lost."""
     depot, tablet = f.pair(*READINGS, insert(1, 20000))
     depot.stop()
-    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 10)
+    spoil_rows(depot, 10)
     f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
     depot.start()
     comes_to(f, "durable", depot, "SELECT count(*) FROM readings", [("20000",)])
@@ -585,7 +584,7 @@ def mend_from_a_restored_depot(f, doomed=()):
         newest_log = max((tablet.dir / "rows").glob("*.log"))
         flip(newest_log, newest_log.read_bytes().index(f"doomed commit {region}".encode()))
     if not doomed:
-        flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+        spoil_rows(tablet, 20)
         spoil_list(tablet)
     tablet.start(wait=False)
     is_mended(f, tablet)
@@ -640,7 +639,7 @@ def mend_from_a_depot_that_is_behind(f, writer, seconds, is_in_time=True):
     tablet.stop()
     depot.cut()
     restore(f, depot)
-    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+    spoil_rows(tablet, 20)
     spoil_list(tablet)
     tablet.start(wait=False)
     until(lambda: "salvaged the rows" in log(tablet), seconds)
@@ -691,7 +690,7 @@ def salvaged_depot_takes_the_last_copies_from_an_offline_tablet(f):
     tablet.cut()
     restore(f, tablet)
     depot.stop()
-    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 10)
+    spoil_rows(depot, 10)
     f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
     depot.start()
     tablet.heal()

@@ -4,7 +4,7 @@ import subprocess
 
 import fleet
 from rig import case, until
-from steps_store import READINGS, flip, insert, small_disk, tables
+from steps_store import READINGS, insert, small_disk, spoil_rows
 from steps_sync import founder
 from steps_upgrades import metrics, status
 
@@ -26,7 +26,7 @@ def status_is_silent_on_a_damaged_database(f):
     """The only depot cannot mend itself, so it needs an operator."""
     depot, http = watched_depot(f)
     depot.stop()
-    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 5)
+    spoil_rows(depot, 20)
     f.require(depot.start().state("SELECT max(note) FROM readings") == "XX001", "set-up: no row is damaged")
     expect_warning(f, depot, http)
     depot.kill()

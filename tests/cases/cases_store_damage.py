@@ -3,7 +3,7 @@ import shutil
 import time
 
 from rig import LAN, Profile, answer, case, listed, now, until
-from steps_store import READINGS, comes_back, flip, folder_mb, insert, limping_tablet, log, manifest, records, salvage, small_disk, tables
+from steps_store import READINGS, comes_back, flip, folder_mb, insert, limping_tablet, log, manifest, records, salvage, small_disk, spoil_rows, tables
 
 
 @case("loss", "STORE-4")
@@ -143,7 +143,7 @@ def compaction_at_start_condemns_offline_tablet(f):
         shutil.rmtree(tablet.dir)
         shutil.copytree(f.dir / "copy", tablet.dir)
         mark.write_bytes(last_run)  # Or it would know that its folder is an old copy.
-        flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size * percent // 100)
+        spoil_rows(tablet, percent)
         tablet.start(wait=False)
         f.require(comes_back(tablet, 20), f"usable: with the bad block {percent}% into the file, {answer(tablet, 'SELECT 1')}")
         tablet.kill()
@@ -196,7 +196,7 @@ def mend_each_other(f, depot, other, cannot_start=()):
     for node in depot, other:
         node.stop()
     for node, percent in (depot, 10), (other, 30):
-        flip(tables(node)[-1], tables(node)[-1].stat().st_size * percent // 100)
+        spoil_rows(node, percent)
         if node in cannot_start:
             flip(manifest(node), records(manifest(node))[1][0] + 9)
         node.start(wait=False)
@@ -267,7 +267,7 @@ def enrol_until(node, suits):
 
 def spoil_rows_and_list(node, percent):
     """The stopped node loses a block of rows, and cannot start."""
-    flip(tables(node)[-1], tables(node)[-1].stat().st_size * percent // 100)
+    spoil_rows(node, percent)
     flip(manifest(node), records(manifest(node))[1][0] + 9)
 
 
@@ -359,7 +359,7 @@ def sound_blocks_of_a_file_with_a_bad_footer_are_all_saved(f):
 def lost_rows_are_counted_on_the_depot_until_dismissed(f):
     """One block of rows is gone. The depot must say whose, in which table and how many."""
     depot, tablet = offline_week(f)
-    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+    spoil_rows(tablet, 20)
     mended(f, tablet)
     lost = 4000 - depot.one("SELECT count(*) FROM readings")
     entries = answer(depot, "SELECT kind, table_name, written_by, row_data->>'lost_writes', jsonb_array_length(row_data->'row_ids') FROM siding.conflicts")
@@ -373,7 +373,7 @@ def lost_rows_are_counted_on_the_depot_until_dismissed(f):
 def salvage_spreads_torn_transactions_unlisted(f):
     """One bit flips in a block of rows. A transaction that has lost some of its rows must not be shown in part, unless it is listed."""
     depot, tablet = offline_week(f)
-    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+    spoil_rows(tablet, 20)
     mended(f, tablet)
     torn = depot.rows("SELECT mm, count(*) FROM readings GROUP BY 1 HAVING count(*) <> 50")
     f.expect(not torn or listed(depot), f"whole: the depot shows (transaction, rows of its 50) = {torn}, and lists nothing")

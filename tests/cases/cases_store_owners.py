@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 from rig import Skip, case, expected_failure, until
-from steps_store import READINGS, comes_back, flip, insert, log, salvage, tables
+from steps_store import READINGS, comes_back, insert, log, salvage, spoil_rows
 
 NOBODY = 65534
 
@@ -31,7 +31,7 @@ def start_a_salvaged_service(f, as_root, is_damaged, is_killed):
     depot.start().run([*READINGS, insert(1, 30000)])
     depot.stop()
     if is_damaged:
-        flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 5)
+        spoil_rows(depot, 20)
     if is_killed:
         interrupt_a_salvage(f, depot)
     else:
@@ -83,7 +83,7 @@ def root_salvages_a_folder_that_its_owner_cannot_reach(f):
     depot = f.add("depot")
     depot.run([*READINGS, insert(1, 30000)])
     depot.stop()
-    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 5)
+    spoil_rows(depot, 20)
     subprocess.run(["chown", "-R", f"{NOBODY}:{NOBODY}", depot.dir], check=True)
     f.expect("Kept" in salvage(f, depot).stdout, "salvages: it failed")
     f.expect({it.lstat().st_uid for it in depot.dir.rglob("*")} == {NOBODY}, "owned: some files are root's")

@@ -2,7 +2,7 @@
 from cases_security_full_disks import fill
 from rig import answer, case, until
 from steps_photos import set_mode
-from steps_store import READINGS, flip, insert, log, small_disk, tables
+from steps_store import READINGS, insert, log, small_disk, spoil_rows
 from steps_sync import DEFECTS, founder
 
 
@@ -26,7 +26,7 @@ def paused_tablet_with_a_bad_block_is_mended_once_it_syncs(f):
     _, tablet = f.pair(*READINGS, insert(1, 30000))
     set_mode(tablet, "paused")
     tablet.stop()
-    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+    spoil_rows(tablet, 20)
     total = "SELECT sum(length(note)) FROM readings"
     tablet.start()
     f.require(until(lambda: "is damaged" in log(tablet), 60), "set-up: the damage was not found")

@@ -92,9 +92,19 @@ def folder_mb(node):
 
 
 def tables(node):
-    """RocksDB's tables and the segments, the largest last."""
-    rows = node.dir / "rows"
-    return sorted([*rows.glob("*.sst"), *rows.glob("*.seg")], key=lambda path: path.stat().st_size)
+    """RocksDB's files, the largest last."""
+    return sorted((node.dir / "rows").glob("*.sst"), key=lambda path: path.stat().st_size)
+
+
+def segments(node):
+    """The largest last."""
+    return sorted((node.dir / "rows").glob("*.seg"), key=lambda path: path.stat().st_size)
+
+
+def spoil_rows(node, percent):
+    """Changes a bit in the node's largest segment. Without one, its rows are in the first part of its largest table."""
+    path = (segments(node) or tables(node))[-1]
+    flip(path, path.stat().st_size * percent // 100)
 
 
 def limping_tablet(f):
@@ -103,7 +113,7 @@ def limping_tablet(f):
     tablet.cut()
     time.sleep(3)  # No compaction is then due at the next start.
     tablet.stop()
-    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+    spoil_rows(tablet, 20)
     tablet.start()
     f.require(until(lambda: "is damaged" in log(tablet), 10), "set-up: the damage was not found")
     f.require(until(lambda: not tablet.state(insert(400001, 400010)), 20, 0.5), "set-up: the damaged tablet should still take writes")
