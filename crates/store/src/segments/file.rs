@@ -228,7 +228,7 @@ impl SegmentFile {
         let name = SegmentName {
             number: self.number,
             rank: self.rank,
-            sequence,
+            moment,
         };
         name.path_in(&self.folder.rows)
     }
