@@ -3,7 +3,7 @@ import os
 import shutil
 import time
 
-from steps_store import READINGS, comes_back, flip, folder_mb, insert, limping_tablet, log, manifest, preloaded, records, salvage, small_disk, spoil_rows, tables
+from steps_store import READINGS, comes_back, flip, folder_mb, insert, limping_tablet, log, manifest, preloaded, records, salvage, segments, small_disk, spoil_rows, tables
 from steps_sync import CONTROL, back_up, comes_to, listening, restore
 from rig import LAN, Profile, Skip, answer, by_hand, case, connect, expected_failure, listed, until
 
@@ -94,7 +94,8 @@ def stale_watermark_hides_a_deleted_file(f):
     tablet.run([insert(1, 5000), insert(5001, 5010)])
     tablet.kill()
     (tablet.dir / "rows" / "WATERMARK").write_bytes(watermark)
-    tables(tablet)[-1].unlink()
+    for path in tables(tablet)[-1], *segments(tablet):
+        path.unlink()
     tablet.heal()
     tablet.start()
     f.sync()
@@ -395,7 +396,7 @@ def long_limping_tablet_is_never_mended(f):
     with small_disk(f, tablet, int(folder * 6)):
         tablet.start().rows(insert(500001, 520000))
         for _ in range(200):
-            if sum(path.stat().st_size for path in tables(tablet)) > 1.8 * folder * 2**20:
+            if sum(path.stat().st_size for path in tables(tablet) + segments(tablet)) > 1.8 * folder * 2**20:
                 break
             tablet.rows("UPDATE readings SET note = md5(note) WHERE id > 500000")
         tablet.heal()

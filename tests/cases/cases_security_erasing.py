@@ -1,7 +1,7 @@
 """What is left of a deleted value in a node's files."""
 import time
 
-from rig import by_hand, case, expected_failure, skewed
+from rig import by_hand, case, skewed
 from steps_visits import VISITS, load
 
 
@@ -33,10 +33,9 @@ def erases(f):
 
 
 @by_hand("it waits for a minute")
-@expected_failure
 @case("hole", "PEER-2")
 def deleted_value_stays_in_the_files(f):
-    """There is no history, the tombstone has gone, and 400 days have passed. No command rewrites the files."""
+    """There is no history, the tombstone has gone, and 400 days have passed."""
     _, tablet = erases(f)
     tablet.stop()
     f.expect(not (found := files_with_secret(tablet)), f"erased: it is in {found}")

@@ -5,7 +5,7 @@ import time
 
 from rig import case, until
 from steps_disk import spoil_sector
-from steps_store import READINGS, comes_back, flip, insert, log, records, salvage, tables
+from steps_store import READINGS, comes_back, flip, insert, log, records, salvage, segments, tables
 
 
 def only_depot_with_a_bad_bit(f, is_in_history):
@@ -14,9 +14,9 @@ def only_depot_with_a_bad_bit(f, is_in_history):
     f.sync()
     time.sleep(3)
     depot.stop()
-    # The newest file has the UPDATE's rows, and in its part of the history the values that they replaced.
+    # The newest segment has the UPDATE's rows, and the newest table, in its part of the history, the values that they replaced.
     values = [hashlib.md5(f"{'' if is_in_history else 'new'}{i}".encode()).hexdigest()[8:24].encode() for i in range(10000, 10020)]
-    file = max(path for path in tables(depot) if any(value in path.read_bytes() for value in values))
+    file = max(path for path in (tables if is_in_history else segments)(depot) if any(value in path.read_bytes() for value in values))
     flip(file, min(at for value in values if (at := file.read_bytes().find(value)) >= 0))
     depot.start()
     f.require(until(lambda: "run `siding salvage`" in log(depot), 20), "set-up: the damage was not found")
