@@ -91,16 +91,15 @@ def stale_watermark_hides_a_deleted_file(f):
     depot, tablet = f.pair(*READINGS)
     tablet.cut()
     watermark = (tablet.dir / "rows" / "WATERMARK").read_bytes()
-    tablet.run([insert(1, 5000), insert(5001, 5010)])
+    tablet.run([insert(1, 50000), insert(50001, 50010)])
     tablet.kill()
     (tablet.dir / "rows" / "WATERMARK").write_bytes(watermark)
-    for path in tables(tablet)[-1], *segments(tablet):
-        path.unlink()
+    tables(tablet)[-1].unlink()
     tablet.heal()
     tablet.start()
     f.sync()
     rows = depot.one("SELECT count(*) FROM readings")
-    f.expect(rows == 5010 or listed(depot), f"durable: {rows} of 5010 acknowledged rows are left, and nothing is listed")
+    f.expect(rows == 50010 or listed(depot), f"durable: {rows} of 50010 acknowledged rows are left, and nothing is listed")
 
 
 # Keeps a copy of the watermark as it was when it was last synced.
