@@ -20,7 +20,7 @@ pub(crate) mod cursor;
 mod encoder;
 mod fetcher;
 pub(crate) mod file;
-mod finger;
+pub(crate) mod finger;
 mod frame;
 pub(crate) mod group;
 mod index;
@@ -30,6 +30,7 @@ pub(crate) mod probe;
 pub(crate) mod reader;
 pub(crate) mod rewrite;
 pub(crate) mod salvage;
+mod search;
 #[cfg(test)]
 mod tests;
 pub(crate) mod window;

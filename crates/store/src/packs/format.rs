@@ -19,6 +19,7 @@ use siding_crdt::bytes::{Reader, put_sized, put_varint};
 use siding_crdt::document::record::{STAMP_PIECES, put_cell_head};
 use siding_crdt::{ColumnId, Record, RowId};
 use siding_disk::{Error, Result};
+use smallvec::SmallVec;
 
 use crate::packs::{ROW_KEY_LEN, WINDOW_KEY_LEN, WINDOW_ROWS, Window};
 
@@ -34,12 +35,15 @@ pub(crate) fn is_packable(record: &[u8]) -> bool {
     (1..=RECORD_BYTES_MAX).contains(&record.len()) && Record(record).pieces().is_some()
 }
 
+/// One for each row.
+type Pieces<'a> = SmallVec<[&'a [u8]; WINDOW_ROWS as usize]>;
+
 /// Gathers the rows of one window.
 #[derive(Default)]
 pub(crate) struct PackBuilder<'a> {
     slots: u64,
-    birthmarks: Vec<&'a [u8]>,
-    stamps: [Vec<&'a [u8]>; STAMP_PIECES],
+    birthmarks: Pieces<'a>,
+    stamps: [Pieces<'a>; STAMP_PIECES],
     /// In the order of their ids. Each has a tag and a value for every row so far.
     columns: Vec<ColumnBuilder<'a>>,
 }
@@ -58,7 +62,7 @@ impl<'a> PackBuilder<'a> {
         if self.slots >> slot != 0 || !(1..=RECORD_BYTES_MAX).contains(&record.len()) {
             return false;
         }
-        let Some(pieces) = Record(record).pieces() else {
+        let Some(pieces) = &Record(record).pieces() else {
             return false;
         };
         let row = self.birthmarks.len();
@@ -67,6 +71,7 @@ impl<'a> PackBuilder<'a> {
         for (field, piece) in self.stamps.iter_mut().zip(pieces.stamps) {
             field.push(piece);
         }
+        self.columns.reserve(pieces.cells.len().saturating_sub(self.columns.len()));
         let mut place = 0;
         for &(id, tag, value) in &pieces.cells {
             while self.columns.get(place).is_some_and(|column| column.id < id) {
@@ -167,7 +172,27 @@ fn put_field(out: &mut Vec<u8>, pieces: &[&[u8]], form: Form) {
         }
     }
     for piece in pieces {
-        out.extend_from_slice(&piece[prefix..piece.len() - suffix]);
+        put_short(out, &piece[prefix..piece.len() - suffix]);
+    }
+}
+
+/// Appends a piece. Most are a few bytes, for which two moves that overlap are quicker than a call.
+#[inline(always)]
+fn put_short(out: &mut Vec<u8>, piece: &[u8]) {
+    #[inline(always)]
+    fn put_ends<const N: usize>(out: &mut Vec<u8>, piece: &[u8]) {
+        let end = out.len() + piece.len();
+        out.extend_from_slice(&piece[..N]);
+        out.truncate(end - N);
+        out.extend_from_slice(&piece[piece.len() - N..]);
+    }
+    match piece.len() {
+        0 => {}
+        1 => out.push(piece[0]),
+        2..4 => put_ends::<2>(out, piece),
+        4..8 => put_ends::<4>(out, piece),
+        8..=16 => put_ends::<8>(out, piece),
+        _ => out.extend_from_slice(piece),
     }
 }
 
@@ -488,9 +513,7 @@ impl<'a> PackedRow<'a> {
     fn put_pieces(self, out: &mut Vec<u8>) -> Option<()> {
         let put = |out: &mut Vec<u8>, parts: [&[u8]; 3]| {
             for part in parts {
-                if !part.is_empty() {
-                    out.extend_from_slice(part);
-                }
+                put_short(out, part);
             }
         };
         for field in &self.directory.stamps {

@@ -12,6 +12,7 @@ use crate::packs::MARKER;
 use crate::packs::format::StoredRow;
 use crate::read::loose::LooseKeys;
 use crate::read::snapshot::Snapshot;
+use crate::segments::finger::Source;
 use crate::segments::probe::Probe;
 
 /// Rows that come to more than this are large, and gain nothing by being read together.
@@ -115,10 +116,12 @@ impl<'a> DocumentReader<'a> {
         };
         let mut sorted = Vec::from_iter(rows.iter().copied().zip(0..));
         sorted.sort_unstable();
+        let keys = Vec::from_iter(sorted.iter().map(|(row, _)| *row));
+        let sources = self.snapshot.layers().locate_all(&keys);
+        let sources = sources.map_err(|error| self.snapshot.engine().note(error))?;
         self.loose.expect(rows.len());
-        self.graves.expect(rows.len());
-        for (row, index) in sorted {
-            self.read(row, |row| found.add(index, row))?;
+        for ((row, index), source) in sorted.into_iter().zip(sources) {
+            self.read(row, source, |row| found.add(index, row))?;
             if found.records.len() > TOGETHER_BYTES_MAX {
                 return Ok(None);
             }
@@ -126,29 +129,34 @@ impl<'a> DocumentReader<'a> {
         Ok(Some(found))
     }
 
-    /// Calls `found` with the row, visible or not, if it is stored.
+    /// Calls `found` with the row, visible or not, if it is stored. `source` is where the segments have it.
     #[inline]
     fn read(
         &mut self,
         row: RowKey,
+        source: Option<Source>,
         mut found: impl FnMut(StoredRow<'_>) -> Result<()>,
     ) -> Result<()> {
         let loose = self.loose.read(&keys::row(keys::DOCUMENT, row), |record| {
             let is_marker = record == MARKER && row.table >= TableId::FIRST_USER;
             (!is_marker).then(|| found(StoredRow::Loose(Record(record))))
         });
-        match loose? {
-            Some(Some(outcome)) => return outcome,
-            Some(None) => {}
-            None => {
-                let stored = self.probe.visible(self.snapshot.layers(), row);
-                if let Some(row) = stored.map_err(|error| self.snapshot.engine().note(error))? {
-                    return found(row);
-                }
+        let is_marked = match (loose?, source) {
+            (Some(Some(outcome)), _) => return outcome,
+            (None, Some(source)) if !source.has_markers() => {
+                let stored = self.probe.read(self.snapshot.layers(), &source, row);
+                return found(stored.map_err(|error| self.snapshot.engine().note(error))?);
             }
-        }
-        let read = |record: &[u8]| found(StoredRow::Loose(Record(record)));
-        let grave = self.graves.read(&keys::row(keys::GRAVE, row), read)?;
+            (loose, source) => loose.is_some() || source.is_some(),
+        };
+        let key = keys::row(keys::GRAVE, row);
+        let mut read = |record: &[u8]| found(StoredRow::Loose(Record(record)));
+        let grave = if is_marked {
+            // Such rows are scattered among the graves, and would only lead the cursor astray. New rows lie together.
+            self.snapshot.read_key(&key)?.map(|record| read(&record))
+        } else {
+            self.graves.read(&key, read)?
+        };
         grave.unwrap_or(Ok(()))
     }
 }

@@ -7,15 +7,15 @@ use siding_disk::Result;
 
 use crate::read::snapshot::{Cursor, Snapshot};
 use crate::segments::Key;
+use crate::segments::window::{Window, row_of};
 
 /// Costs are counted in steps. Stepping over this many bytes is as much work as one more.
 const STEP_BYTES: usize = 256;
-const LOOK_UP_STEPS: usize = 16;
-/// What a cursor may waste before it has saved any look-up, and the most that it can save up.
-const SPARE_STEPS: usize = 64;
-const SAVED_STEPS_MAX: usize = 1024;
+const LOOK_UP_STEPS: usize = 8;
 /// A cursor has to be placed in every file, which costs about as much as this many look-ups.
-const PLACING_LOOK_UPS: usize = 8;
+const PLACING_LOOK_UPS: usize = 4;
+/// With further to go than this, it is better placed again.
+const SAVED_STEPS_MAX: usize = PLACING_LOOK_UPS * LOOK_UP_STEPS;
 /// A cursor that has not paid is tried again after twice as many look-ups as the last, up to this many.
 const PATIENCE_MAX: usize = 1024;
 /// The cursor runs on to the next live key, however far that is. It fails at this many dead ones.
@@ -33,6 +33,8 @@ pub(crate) struct LooseKeys {
     /// How many look-ups are to come before it is placed again, and how many came the last time.
     look_ups_left: usize,
     patience: usize,
+    /// The window of the last look-ups, if they found nothing, and how many those were.
+    misses: (Option<Window>, usize),
 }
 
 impl LooseKeys {
@@ -45,13 +47,14 @@ impl LooseKeys {
             answers: 0,
             look_ups_left: PLACING_LOOK_UPS,
             patience: PLACING_LOOK_UPS,
+            misses: (None, 0),
         }
     }
 
     /// Takes note that up to so many keys are about to be asked for.
     pub(crate) fn expect(&mut self, keys: usize) {
         if self.cursor.is_none() {
-            self.look_ups_left = if keys < 4 * PLACING_LOOK_UPS { keys } else { 0 };
+            self.look_ups_left = if keys < 8 * PLACING_LOOK_UPS { keys } else { 0 };
         }
     }
 
@@ -74,7 +77,18 @@ impl LooseKeys {
             return Ok(stored.map(|(_, value)| read(value)));
         }
         self.look_ups_left = self.look_ups_left.saturating_sub(1);
-        Ok(self.snapshot.read_key(key)?.map(|value| read(&value)))
+        let found = self.snapshot.read_key(key)?.map(|value| read(&value));
+        let window = Window::of(row_of(key));
+        self.misses = match self.misses {
+            _ if found.is_some() => (None, 0),
+            (last, count) if last == Some(window) => (last, count + 1),
+            _ => (Some(window), 1),
+        };
+        // These look like rows that were inserted together, for all of which a cursor would answer.
+        if self.misses.1 == 2 * PLACING_LOOK_UPS {
+            self.look_ups_left = 0;
+        }
+        Ok(found)
     }
 
     /// Whether the cursor is now on the first stored key from `key` on, or at the end.
@@ -102,7 +116,7 @@ impl LooseKeys {
     fn place(&mut self, key: &Key) {
         let new = || self.snapshot.sweep_keys(key[0], DEAD_KEYS_MAX);
         self.cursor.get_or_insert_with(new).seek_stored(key);
-        (self.clear_from, self.steps_left, self.answers) = (Some(*key), SPARE_STEPS, 0);
+        (self.clear_from, self.steps_left, self.answers) = (Some(*key), LOOK_UP_STEPS, 0);
     }
 
     /// False if it has run out of steps.

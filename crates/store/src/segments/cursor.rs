@@ -12,6 +12,7 @@ use siding_disk::Result;
 
 use crate::packs::{MARKER, ROW_KEY_LEN};
 use crate::segments::Key;
+use crate::segments::fetcher::Fetchers;
 use crate::segments::finger::Fingers;
 use crate::segments::group::Group;
 use crate::segments::list::Layers;
@@ -22,6 +23,7 @@ pub(crate) struct LayerCursor {
     wanted: RangeInclusive<RowKey>,
     gives_markers: bool,
     fingers: Fingers,
+    fetchers: Fetchers,
     /// The window in hand, and the next that may have rows.
     window: Window,
     next: Window,
@@ -81,6 +83,7 @@ impl LayerCursor {
             wanted: first..=last,
             gives_markers,
             fingers: Fingers::default(),
+            fetchers: Fetchers::default(),
             window: Window::END,
             next: bounds.map_or(Window::END, |_| Window::of(first)),
             rows: Vec::new(),
@@ -159,7 +162,7 @@ impl LayerCursor {
             self.groups[spent] = None;
         }
         let source = self.fingers.sources[number];
-        self.groups[number] = Some(Arc::new(self.fingers.fetch(&self.layers, &source)?));
+        self.groups[number] = Some(Arc::new(self.fetchers.group(&self.layers, &source)?));
         Ok(())
     }
 

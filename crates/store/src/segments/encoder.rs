@@ -10,8 +10,8 @@ use crate::segments::frame::Extent;
 use crate::segments::group::{self, Entry, Form};
 use crate::segments::window::{Ending, Members, Window, key_of};
 
-/// With fewer rows than this, a pack is no smaller than their records.
-const PACK_ROWS_MIN: usize = 4;
+/// With fewer rows than this, a pack saves too few bytes to be worth making.
+const PACK_ROWS_MIN: usize = 12;
 /// A look-up reads a whole group, so records that are not packed share one only up to this size.
 const GROUP_BYTES: usize = 4 << 10;
 /// A window's rows are held back until it ends, or until they come to this much.

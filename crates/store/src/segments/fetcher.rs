@@ -1,7 +1,10 @@
-//! Reading the groups of one layer. It reads ahead for as long as the groups that it is asked for follow one another.
+//! Reading groups. It reads ahead in each layer for as long as the groups that it is asked for follow one another.
 
 use siding_disk::Result;
+use smallvec::SmallVec;
 
+use crate::segments::finger::Source;
+use crate::segments::list::Layers;
 use crate::segments::frame::Extent;
 use crate::segments::group::{Entry, Group};
 use crate::segments::reader::{SegmentReader, read_extent};
@@ -10,6 +13,28 @@ use crate::segments::reader::{SegmentReader, read_extent};
 const GAP_BYTES_MAX: u64 = 1 << 10;
 /// It reads ahead only after so many groups that each followed the last, since a few do by chance.
 const STREAK_MIN: u32 = 3;
+/// How much one layer may read ahead, and all of them together.
+const AHEAD_BYTES_MAX: u64 = 64 << 10;
+const ALL_AHEAD_BYTES_MAX: u64 = 1 << 20;
+
+/// One for each of some [`Layers`], which each call must be given.
+#[derive(Default)]
+pub(super) struct Fetchers(SmallVec<[Fetcher; 1]>);
+
+impl Fetchers {
+    #[inline]
+    pub(super) fn group(&mut self, layers: &Layers, source: &Source) -> Result<Group> {
+        let (layer, segment) = (source.layer as usize, source.segment as usize);
+        if self.0.len() <= layer {
+            self.0.resize_with(layer + 1, Fetcher::default);
+        }
+        // The lowest layer has most of the rows.
+        let sharers = if layer == 0 { 1 } else { layers.layers().len() };
+        let ahead_max = AHEAD_BYTES_MAX.min(ALL_AHEAD_BYTES_MAX / sharers as u64);
+        let reader = &layers.layers()[layer][segment].reader;
+        self.0[layer].group(reader, &source.entry, ahead_max)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Fetcher {

@@ -8,23 +8,24 @@ use std::sync::Arc;
 use siding_disk::Result;
 use smallvec::SmallVec;
 
-use crate::segments::fetcher::Fetcher;
-use crate::segments::group::{Entry, Group};
+use crate::segments::group::Entry;
 use crate::segments::list::{Layers, Segment};
 use crate::segments::page_cache::CachedPage;
 use crate::segments::window::{Ending, Window, row_of};
 
-/// How much one layer may read ahead, and all of them together.
-const AHEAD_BYTES_MAX: u64 = 64 << 10;
-const ALL_AHEAD_BYTES_MAX: u64 = 1 << 20;
-
 /// A group, and where it is among the layers.
 #[derive(Clone, Copy)]
-pub(super) struct Source {
+pub(crate) struct Source {
     pub(super) layer: u32,
     pub(super) segment: u32,
-    /// Without the rows that have been trimmed off.
     pub(super) entry: Entry,
+}
+
+impl Source {
+    #[inline]
+    pub(crate) fn has_markers(&self) -> bool {
+        self.entry.members.are_markers
+    }
 }
 
 /// For one [`Layers`], which each call must be given.
@@ -33,6 +34,7 @@ pub(super) struct Fingers {
     fingers: Vec<Finger>,
     /// The window that was gathered last, and its groups, those of the highest layer first.
     window: Option<Window>,
+    /// They lack the rows that have been trimmed off.
     pub(super) sources: SmallVec<[Source; 2]>,
 }
 
@@ -45,7 +47,6 @@ struct Finger {
     page_number: usize,
     page: Option<Arc<CachedPage>>,
     place: usize,
-    fetcher: Fetcher,
 }
 
 impl Fingers {
@@ -78,16 +79,6 @@ impl Fingers {
     pub(super) fn next_window(&self) -> Window {
         let windows = self.fingers.iter().map(|finger| finger.next);
         windows.min().unwrap_or(Window::END)
-    }
-
-    pub(super) fn fetch(&mut self, layers: &Layers, source: &Source) -> Result<Group> {
-        let (layer, segment) = (source.layer as usize, source.segment as usize);
-        // The lowest layer has most of the rows.
-        let sharers = if layer == 0 { 1 } else { self.fingers.len() };
-        let ahead_max = AHEAD_BYTES_MAX.min(ALL_AHEAD_BYTES_MAX / sharers as u64);
-        let reader = &layers.layers()[layer][segment].reader;
-        let fetcher = &mut self.fingers[layer].fetcher;
-        fetcher.group(reader, &source.entry, ahead_max)
     }
 }
 

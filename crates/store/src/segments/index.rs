@@ -208,6 +208,12 @@ impl Page {
         }
     }
 
+    /// Those of each entry, with its window.
+    #[inline]
+    pub(super) fn slots(&self) -> impl Iterator<Item = (Window, u64)> {
+        self.entries.iter().map(|it| (self.window_of(it), it.slots))
+    }
+
     /// The first place from `start` on whose window is not before this one.
     #[inline]
     pub(super) fn seek(&self, start: usize, window: Window) -> usize {

@@ -6,6 +6,7 @@ use siding_disk::Result;
 use crate::packs::MARKER;
 use crate::packs::format::StoredRow;
 use crate::segments::Key;
+use crate::segments::fetcher::Fetchers;
 use crate::segments::finger::{Fingers, Source};
 use crate::segments::group::Group;
 use crate::segments::list::Layers;
@@ -15,6 +16,7 @@ use crate::segments::window::{Ending, Window, row_of};
 #[derive(Default)]
 pub(crate) struct Probe {
     fingers: Fingers,
+    fetchers: Fetchers,
     /// The last pack that was read, and the last other group, each with its layer, segment and offset.
     groups: [Option<([u32; 3], Box<Group>)>; 2],
 }
@@ -30,7 +32,7 @@ impl Probe {
     /// Whether the layers have a record of the row that no marker hides. It reads only indexes.
     pub(crate) fn has_visible(&mut self, layers: &Layers, row: RowKey) -> Result<bool> {
         let source = self.locate(layers, row)?;
-        Ok(source.is_some_and(|it| !it.entry.members.are_markers))
+        Ok(source.is_some_and(|it| !it.has_markers()))
     }
 
     pub(crate) fn has_record_or_marker(&mut self, layers: &Layers, row: RowKey) -> Result<bool> {
@@ -45,20 +47,21 @@ impl Probe {
         row: RowKey,
     ) -> Result<Option<StoredRow<'_>>> {
         let source = self.locate(layers, row)?;
-        let Some(source) = source.filter(|it| !it.entry.members.are_markers) else {
+        let Some(source) = source.filter(|it| !it.has_markers()) else {
             return Ok(None);
         };
         self.read(layers, &source, row).map(Some)
     }
 
+    /// Reads a row that has been located, and is not marked.
     #[inline]
-    fn read(&mut self, layers: &Layers, source: &Source, row: RowKey) -> Result<StoredRow<'_>> {
+    pub(crate) fn read(&mut self, layers: &Layers, source: &Source, row: RowKey) -> Result<StoredRow<'_>> {
         let name = [source.layer, source.segment, source.entry.extent.offset];
         // A few newer rows among those of a pack are not to push it out.
         let is_large = source.entry.members.slots.count_ones() >= 16;
         let held = &mut self.groups[usize::from(is_large)];
         if held.as_ref().is_none_or(|(held, _)| *held != name) {
-            *held = Some((name, Box::new(self.fingers.fetch(layers, source)?)));
+            *held = Some((name, Box::new(self.fetchers.group(layers, source)?)));
         }
         let (_, group) = held.as_ref().expect("it was just read");
         Ok(group.row(group.number_of(Ending::of(row))))
@@ -72,7 +75,7 @@ impl Layers {
         let Some(source) = probe.locate(self, row)? else {
             return Ok(None);
         };
-        if source.entry.members.are_markers {
+        if source.has_markers() {
             return Ok(Some(read(MARKER)));
         }
         let mut buffer = Vec::new();

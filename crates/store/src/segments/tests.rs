@@ -174,6 +174,15 @@ fn layers_answer_as_a_map_would() {
         let mut wanted = Vec::from_iter(model.keys().copied().step_by(1 + seed as usize % 9));
         wanted.extend((0..300).map(|_| any_key(random, counters)));
         wanted.sort_unstable();
+        let rows = Vec::from_iter(wanted.iter().map(row_of));
+        let mut probe = Probe::default();
+        for (row, source) in rows.iter().zip(layers.locate_all(&rows).unwrap()) {
+            let found = source.map(|source| match source.has_markers() {
+                true => MARKER.to_vec(),
+                false => probe.read(&layers, &source, *row).unwrap().to_record().unwrap(),
+            });
+            assert_eq!(found.as_ref(), model.get(&key_of(*row)), "seed {seed}");
+        }
         // One probe goes forwards, and then anywhere.
         wanted.extend((0..300).map(|_| any_key(random, counters)));
         let mut probe = Probe::default();
@@ -343,6 +352,7 @@ fn wrong_bytes_under_a_right_checksum_never_panic() {
 
         let (reader, layers) = victim.with(&bytes);
         _ = (reader.verify(), scan(&layers, START, END, true));
+        _ = layers.locate_all(&Vec::from_iter(victim.rows.keys().map(row_of)));
         let mut probe = Probe::default();
         for key in victim.rows.keys().step_by(3) {
             _ = probe

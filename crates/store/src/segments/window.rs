@@ -18,7 +18,7 @@ const SERIES_BITS: u32 = u128::BITS - SERIES_SHIFT;
 
 /// Windows sort as their rows do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Window {
+pub(crate) struct Window {
     /// With the table.
     pub(super) series: u128,
     pub(super) number: u32,
@@ -32,7 +32,7 @@ impl Window {
     };
 
     #[inline]
-    pub(super) fn of(RowKey { table, row }: RowKey) -> Self {
+    pub(crate) fn of(RowKey { table, row }: RowKey) -> Self {
         Self {
             series: u128::from(table.0) << SERIES_BITS | row.series(),
             number: row.counter() / u32::from(WINDOW_ROWS),
