@@ -1,4 +1,4 @@
-//! Packing rows, and folding changes into their packs, must never show.
+//! Writing rows as layers of segments, folding loose ones into those and rewriting them must never show.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -7,6 +7,7 @@ use rand::prelude::*;
 use siding_store::*;
 
 use crate::node::*;
+use crate::random_work::Contents;
 
 /// Over this many rows, a local commit is medium, and over a hundred times as many it is large.
 const SMALL_ROWS: usize = 8;
@@ -301,9 +302,8 @@ fn a_salvage_takes_no_old_form_of_a_row_from_its_pack() {
     node.assert_sound();
 }
 
-/// The merge deletes a loose key, and does not know that a pack has come to lie beneath it.
 #[test]
-fn a_medium_commit_does_not_pack_a_row_that_a_merge_is_deleting() {
+fn a_medium_commit_does_not_bring_back_a_row_that_a_merge_is_deleting() {
     let [node, peer] = [(); 2].map(|()| Node::new(ScopeSet::Everything, SMALL_ROWS));
     let keys = Vec::from_iter((0..8).flat_map(|_| node.insert(Location::GLOBAL, SMALL_ROWS)));
     peer.pull(&node);
@@ -317,4 +317,103 @@ fn a_medium_commit_does_not_pack_a_row_that_a_merge_is_deleting() {
     });
     assert!(!node.rows().contains_key(&keys[0]));
     node.assert_sound();
+}
+
+/// How many segments' files the node has, and their bytes.
+fn files_of(node: &Node) -> (usize, u64) {
+    let files = std::fs::read_dir(node.store.folder().join("rows")).unwrap();
+    let files = files.map(|file| file.unwrap().path());
+    let files = files.filter(|it| it.extension().is_some_and(|it| it == "seg" || it == "new"));
+    let sizes = Vec::from_iter(files.map(|it| it.metadata().unwrap().len()));
+    (sizes.len(), sizes.iter().sum())
+}
+
+/// The merge's layer has a marker for the row and its files delete the loose key, which has been written since.
+#[test]
+fn a_row_that_is_updated_while_a_merge_deletes_it_ends_as_on_the_peer() {
+    for count in [1, 60] {
+        let [node, peer] = [(); 2].map(|()| Node::new(ScopeSet::Everything, SMALL_ROWS));
+        let keys = Vec::from_iter((0..8).flat_map(|_| node.insert(Location::GLOBAL, SMALL_ROWS)));
+        peer.pull(&node);
+        delete_all(&peer, &keys[..4]);
+        let others = peer.insert(Location::GLOBAL, 200);
+        let (publication, hits) = (node.fetch(&peer), node.breakpoint.set(others[0]));
+        std::thread::scope(|threads| {
+            threads.spawn(|| node.store.publish(publication).unwrap());
+            let _stopped = hits.recv().unwrap();
+            node.set(&keys[..count], RIGHT, 1);
+        });
+        peer.pull(&node);
+        node.pull(&peer);
+        let contents = |node: &Node| Contents::of(&node.store.snapshot());
+        assert!(contents(&node) == contents(&peer));
+        node.assert_sound();
+    }
+}
+
+#[test]
+fn a_rewrite_can_stop_after_any_step_and_frees_files_once_no_snapshot_has_them() {
+    // Its segments are of 4 kB.
+    let (mut node, mut model) = (Node::new(ScopeSet::Everything, 4), Model::default());
+    let keys = node.insert(Location::GLOBAL, 4000);
+    model.insert(keys.clone());
+    let (_, bytes_at_first) = files_of(&node);
+    for (value, step) in [(1, 1), (2, 3), (3, 7)] {
+        let some = Vec::from_iter(keys.iter().copied().step_by(step));
+        node.set(&some, LEFT, value);
+        model.set(&some, LEFT, value);
+    }
+    delete_all(&node, &keys[100..3000]);
+    model.delete(&keys[100..3000]);
+    model.insert(node.insert(Location::GLOBAL, 2000));
+
+    let mut steps = 0;
+    while node.store.pack_rows().unwrap() == Packed::Step {
+        steps += 1;
+        if steps % 2 == 0 {
+            node = node.restart();
+        }
+        model.assert_shown_by(&node);
+    }
+    assert!(steps > 4, "{steps}");
+    let (_, bytes) = files_of(&node);
+    assert!(bytes < 3 * bytes_at_first, "{bytes} of {bytes_at_first}");
+
+    let (held, contents) = (node.store.snapshot(), Contents::of(&node.store.snapshot()));
+    delete_all(&node, &Vec::from_iter(node.rows().into_keys()));
+    node.store.rewrite_rows().unwrap();
+    assert!(Contents::of(&held) == contents);
+    drop(held);
+    assert_eq!(files_of(&node), (0, 0));
+}
+
+#[test]
+fn a_rewrite_leaves_alone_the_large_segments_that_no_change_has_touched() {
+    let node = Node::new(ScopeSet::Everything, SMALL_ROWS);
+    let keys = node.insert(Location::GLOBAL, 8000);
+    node.set(&keys, LEFT, 1);
+    node.store.rewrite_rows().unwrap();
+    let (before, _held) = (files_of(&node), node.store.snapshot());
+    node.set(&keys[4000..4100], LEFT, 2);
+    node.store.rewrite_rows().unwrap();
+    let written = files_of(&node).1 - before.1;
+    assert!(written < before.1 / 2, "{written} of {before:?}");
+    node.assert_sound();
+}
+
+#[test]
+fn layers_stay_few_even_if_nothing_rewrites_them_in_the_background() {
+    let (node, mut model) = (
+        Node::new(ScopeSet::Everything, SMALL_ROWS),
+        Model::default(),
+    );
+    let keys = node.insert(Location::GLOBAL, 100);
+    model.insert(keys.clone());
+    for value in 0..150 {
+        node.set(&keys, LEFT, value);
+        assert!(files_of(&node).0 <= 130);
+    }
+    assert!(files_of(&node).0 > 10, "each commit has made a layer");
+    model.set(&keys, LEFT, 149);
+    model.assert_shown_by(&node);
 }
