@@ -16,3 +16,4 @@ mod own_records;
 mod pages;
 mod publishing;
 mod random_work;
+mod segment_faults;
