@@ -9,6 +9,7 @@ pub(crate) mod file_list;
 pub(crate) mod full_compaction;
 pub(crate) mod health;
 pub(crate) mod log_files;
+pub(crate) mod loose_filter;
 pub(crate) mod own_heads;
 pub(crate) mod packed;
 pub(crate) mod parking;

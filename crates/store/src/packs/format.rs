@@ -71,7 +71,8 @@ impl<'a> PackBuilder<'a> {
         for (field, piece) in self.stamps.iter_mut().zip(pieces.stamps) {
             field.push(piece);
         }
-        self.columns.reserve(pieces.cells.len().saturating_sub(self.columns.len()));
+        self.columns
+            .reserve(pieces.cells.len().saturating_sub(self.columns.len()));
         let mut place = 0;
         for &(id, tag, value) in &pieces.cells {
             while self.columns.get(place).is_some_and(|column| column.id < id) {

@@ -61,7 +61,8 @@ impl LooseKeys {
     /// False only if RocksDB is sure to have nothing for this key.
     #[inline]
     pub(crate) fn may_have(&mut self, key: &Key) -> bool {
-        !matches!(self.read(key, |_| ()), Ok(None))
+        let filtered = self.snapshot.may_be_loose(key);
+        filtered.unwrap_or_else(|| !matches!(self.read(key, |_| ()), Ok(None)))
     }
 
     /// Calls `read` with the value that RocksDB has for `key`, if it has one.
@@ -71,6 +72,9 @@ impl LooseKeys {
         key: &Key,
         read: impl FnOnce(&[u8]) -> T,
     ) -> Result<Option<T>> {
+        if self.snapshot.may_be_loose(key) == Some(false) {
+            return Ok(None);
+        }
         if self.move_up_to(key) {
             let cursor = self.cursor.as_ref().expect("it has been placed");
             let stored = cursor.current().filter(|(stored, _)| stored == key);

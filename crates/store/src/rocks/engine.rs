@@ -28,6 +28,7 @@ use crate::rocks::health::{
     Health, bytes_in, check_room, check_room_to_flush, room_for, scratch_bytes,
 };
 use crate::rocks::log_files::logs;
+use crate::rocks::loose_filter::{LooseChanges, LooseFilters};
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
 use crate::rocks::parking::Parking;
@@ -102,6 +103,7 @@ pub(crate) struct Engine {
     pub(crate) passes: Mutex<Passes>,
     pub(crate) parking: Parking,
     pub(crate) backlog: Backlog,
+    pub(crate) loose_filters: LooseFilters,
     pub(crate) health: Health,
     /// How often damage has been met in this run. It is locked while the database begins or ceases to limp.
     findings: Mutex<u64>,
@@ -231,6 +233,7 @@ impl Engine {
             passes: Mutex::default(),
             parking: Parking::default(),
             backlog: Backlog::default(),
+            loose_filters: LooseFilters::default(),
             health,
             findings: Mutex::new(0),
             started_limping,
@@ -355,6 +358,7 @@ impl Engine {
         wal_padding.prepare(self.db.path(), bytes);
         let written = self.change(|db| db.write_opt(writes.batch, &synced()));
         self.pages.note_keys(&writes.changed);
+        self.loose_filters.note(&writes.filtered);
         let mut copied = copying.map(|sync| sync?.finish());
         if written.is_err() && copied.is_some() {
             self.confirm(|watermark, _| watermark.withdraw_copy())?;
@@ -447,6 +451,9 @@ impl Engine {
         let ingested = self.change(|db| db.ingest_external_file_opts(&options, paths));
         self.pages
             .note_ranges(files.iter().map(|file| &file.changed));
+        for file in files {
+            self.loose_filters.note(&file.filtered);
+        }
         ingested?;
         for file in files {
             self.backlog.add(&file.loose);
@@ -681,6 +688,7 @@ impl Engine {
                 path,
                 changed: ChangedRanges::default(),
                 loose: LooseWrites::default(),
+                filtered: LooseChanges::default(),
             },
         })
     }
@@ -705,6 +713,7 @@ pub(crate) struct Writes {
     batch: WriteBatch,
     changed: ChangedKeys,
     loose: LooseWrites,
+    filtered: LooseChanges,
     /// Given if it is known what the batch will be applied to.
     layers: Option<Arc<Layers>>,
     /// The entries for each bucket of a packed space, in the order in which they were written.
@@ -723,6 +732,7 @@ impl Writes {
     /// Deletes `key` even if that brings a row of a segment to light.
     pub(crate) fn delete_key(&mut self, key: &[u8]) {
         self.changed.add(key);
+        self.filtered.delete(key);
         match Shape::of(key) {
             Some(shape) => self.change_bucket(shape, key, None),
             None => self.batch.delete(key),
@@ -818,6 +828,7 @@ impl Sink for Writes {
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.changed.add(key);
         self.loose.add(key);
+        self.filtered.put(key);
         if let Some(shape) = Shape::of(key) {
             self.change_bucket(shape, key, Some(value));
         } else if keys::is_additive(key) {
@@ -843,6 +854,7 @@ pub(crate) struct WrittenFile {
     path: TempPath,
     changed: ChangedRanges,
     loose: LooseWrites,
+    filtered: LooseChanges,
 }
 
 /// One that is still being written.
@@ -875,6 +887,9 @@ impl SortedFile<'_> {
         self.file.changed.add(key);
         if value.is_some() {
             self.file.loose.add(key);
+            self.file.filtered.put(key);
+        } else {
+            self.file.filtered.delete(key);
         }
         match value {
             Some(value) if keys::is_additive(key) => self.writer.merge(key, value),

@@ -10,6 +10,7 @@ use crate::input::terms::Terms;
 use crate::keys::{self, Sink, prefix_end};
 use crate::packs::MARKER;
 use crate::read::snapshot::row_key;
+use crate::shared::Shared;
 use crate::size::Size;
 use crate::store::Store;
 use crate::write::layering::LayerWriter;
@@ -19,8 +20,23 @@ use crate::write::staged::Spool;
 
 /// A table is due after one loose write for this many of its rows.
 const ROWS_FOR_EACH_WRITE: u64 = 32;
+/// Of the node's memory. A key takes 16 while a filter is made, and about 4 afterwards.
+const BYTES_FOR_EACH_FILTERED_KEY: usize = 256;
 
 impl Store {
+    /// Spares a merge of so many `rows`, and those that follow, asking RocksDB for the rows that are not loose.
+    pub(super) fn provide_loose_filter(&self, rows: usize) {
+        let Shared {
+            engine, options, ..
+        } = &*self.shared;
+        let keys_max = options.cache_bytes / BYTES_FOR_EACH_FILTERED_KEY;
+        if rows > options.small_rows * 4
+            && (engine.loose_filters).provide(&engine.db, rows, keys_max)
+        {
+            self.renew_snapshot(&self.shared.commit_lock.lock());
+        }
+    }
+
     pub(super) fn table_due_for_folding(&self) -> Option<TableId> {
         let (snapshot, options) = (self.snapshot(), &self.shared.options);
         for (table, tally) in self.shared.engine.backlog.0.lock().iter_mut() {

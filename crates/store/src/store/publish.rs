@@ -143,6 +143,7 @@ impl Store {
         }
         let _under_way = shared.large_merges.read();
         self.make_room_for_layer();
+        self.provide_loose_filter(incoming.count);
         let tables = incoming.tables();
         let hides_the_same = incoming.hides_the_same();
         let mut runs = self.sort(incoming.changes, incoming.count)?;

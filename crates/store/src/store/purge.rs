@@ -6,8 +6,6 @@ use siding_crdt::bytes::Reader;
 use siding_disk::{Error, Result};
 
 use crate::keys::{self, Sink};
-use crate::moves::borders::MovedHeads;
-use crate::read::snapshot::Facts;
 use crate::rocks::engine::Writes;
 use crate::store::Store;
 
@@ -63,12 +61,7 @@ impl Store {
         let (lock, mut writes) = (self.shared.commit_lock.lock(), Writes::default());
         writes.put(key, value);
         self.shared.engine.write(writes)?;
-        let now = self.snapshot();
-        let facts = Facts {
-            sequence: now.sequence() + 1,
-            ..now.facts().clone()
-        };
-        self.pipeline.install(&lock, facts, MovedHeads::default());
+        self.renew_snapshot(&lock);
         drop(lock);
         self.shared.announce();
         Ok(())

@@ -6,6 +6,7 @@ use crate::moves::borders::MovedHeads;
 use crate::read::snapshot::Facts;
 use crate::rocks::engine::Writes;
 use crate::segments::rewrite::{BUSY_LAYERS, Pass, Passes, Step, pass_over};
+use crate::shared::CommitLock;
 use crate::store::Store;
 
 /// With so many layers, a change that would add one first does the rewriting itself.
@@ -109,14 +110,19 @@ impl Store {
 
         let lock = shared.commit_lock.lock();
         engine.swap_segments(&swap, || engine.write(writes))?;
+        self.renew_snapshot(&lock);
+        drop(lock);
+        shared.announce();
+        Ok(true)
+    }
+
+    /// Replaces the newest snapshot, after a change in how things are stored.
+    pub(super) fn renew_snapshot(&self, lock: &CommitLock) {
         let now = self.snapshot();
         let facts = Facts {
             sequence: now.sequence() + 1,
             ..now.facts().clone()
         };
-        self.pipeline.install(&lock, facts, MovedHeads::default());
-        drop(lock);
-        shared.announce();
-        Ok(true)
+        self.pipeline.install(lock, facts, MovedHeads::default());
     }
 }
