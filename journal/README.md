@@ -43,6 +43,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A delete ends only what it saw](what-a-delete-saw.md)
 - [What a backup and a salvage carry over](own-records.md)
 - [A damaged file](damage.md)
+- [Crashes and damage among segments, and their upgrade](segment-faults.md)
 - [Which heads a salvage keeps, and what a collected row leaves](salvaged-heads.md)
 - [What a salvage lists, and when an entry goes](listed-losses.md)
 - [Syncing with a full disk](full-disk.md)

@@ -238,7 +238,7 @@ def commit_is_acknowledged_without_its_watermark(f):
 @case("loss", "STORE-21")
 def large_commit_is_acknowledged_without_its_watermark(f):
     """The same for a commit whose record is in the list of files."""
-    commit_while_the_watermark_fails(f, 5000)
+    commit_while_the_watermark_fails(f, 20000)
 
 
 # While the file $FULL exists, only the log finds the disk full.
@@ -330,9 +330,9 @@ def lose_file_with_a_delete(f, depot):
     depot.start()
     collect(f, depot, "id <= 100")
     before = set(depot.dir.glob("rows/*.sst"))
-    depot.rows(insert(501, 5500))  # Such a commit first turns the log into a file.
+    depot.rows("CREATE TABLE filling AS SELECT generate_series(1, 20000) n")  # Such a commit first turns the log into a file.
     file = min(set(depot.dir.glob("rows/*.sst")) - before)
-    depot.run([insert(5501, 5510), insert(5511, 5520), "UPDATE readings SET mm = 1 WHERE id % 10 = 0"])
+    depot.run([insert(501, 5500), insert(5501, 5510), insert(5511, 5520), "UPDATE readings SET mm = 1 WHERE id % 10 = 0"])
     collect(f, depot, "id BETWEEN 5491 AND 5500 OR id > 5515")
     for node in f.nodes:
         node.cut()

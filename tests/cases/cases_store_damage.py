@@ -11,7 +11,7 @@ def spoilt_last_manifest_record_drops_commit(f):
     """One bit flips in the length of the last record of RocksDB's list of files. The commit that it names must not vanish unnoticed."""
     depot, tablet = f.pair(*READINGS)
     tablet.cut()
-    tablet.run([insert(1, 5000)] + [insert(i, i) for i in range(5001, 5011)])
+    tablet.run([insert(1, 20000)] + [insert(i, i) for i in range(20001, 20011)])
     tablet.stop()
     start, _ = records(manifest(tablet))[-1]
     flip(manifest(tablet), start + 5, 0x10)
@@ -20,7 +20,7 @@ def spoilt_last_manifest_record_drops_commit(f):
     f.sync(seconds=30)
     for node in tablet, depot:
         found = answer(node, "SELECT count(*) FROM readings")
-        f.expect(found == [("5010",)], f"durable: {node.name} has {found} of 5010 acknowledged rows; damage was logged: {'damaged' in log(tablet)}")
+        f.expect(found == [("20010",)], f"durable: {node.name} has {found} of 20010 acknowledged rows; damage was logged: {'damaged' in log(tablet)}")
 
 
 @case("loss", "STORE-9")

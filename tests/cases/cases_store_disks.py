@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psycopg
 from rig import Skip, answer, by_hand, case, connect, errors, expected_failure, now, until
-from steps_store import READINGS, comes_back, flip, folder_mb, insert, log, preloaded, salvage, small_disk, tables
+from steps_store import READINGS, comes_back, count_files, flip, folder_mb, insert, log, preloaded, salvage, small_disk, tables
 
 # While the file $SYNC_FAULT exists, the next fsync of RocksDB's list of files fails, once.
 FAILING_SYNC = r"""
@@ -55,14 +55,14 @@ ssize_t pread64(int fd, void *to, size_t count, off_t at) { return pread(fd, to,
 
 @case("stuck", "STORE-3")
 def failed_fsync_of_ingest_wrecks_database(f):
-    """One fsync fails while an offline tablet commits 5,000 rows. The disk is sound afterwards, so the node must come back by itself."""
+    """One fsync fails while an offline tablet commits 20,000 rows. The disk is sound afterwards, so the node must come back by itself."""
     depot, tablet = f.pair(*READINGS)
     tablet.stop()
     tablet.env = {"LD_PRELOAD": preloaded(f, FAILING_SYNC), "SYNC_FAULT": str(f.dir / "fault")}
     tablet.start().cut()
     tablet.rows(insert(1, 500))  # Few files: a compaction that ends just after the fault would write a new list, and so hide it.
     (f.dir / "fault").touch()
-    state = tablet.state(insert(10001, 15000))
+    state = tablet.state(insert(30001, 50000))
     if (f.dir / "fault").exists():
         raise Skip("the commit did not sync the list of files")
     f.expect(state == "58030", f"answer: {state}")
@@ -252,7 +252,7 @@ def passing_read_error_stops_compaction_for_ever(f):
     Path(f"{depot.dir}.log").write_text("")
     depot.start().run([f"UPDATE readings SET note = md5('{n}' || id) WHERE id <= 5000" for n in range(60)])
     time.sleep(5)
-    f.expect(len(tables(depot)) < 60, f"compacts: {len(tables(depot))} files and {folder_mb(depot):.0f} MB for 100,000 rows")
+    f.expect(count_files(depot) < 60, f"compacts: {count_files(depot)} files and {folder_mb(depot):.0f} MB for 100,000 rows")
     f.expect("is damaged" not in log(depot), "sound: the node still says that a file is damaged")
 
 
@@ -272,7 +272,7 @@ def running_node_gets_over_a_passing_read_error(f):
     f.require(until(lambda: not (depot.dir / "LIMPING").exists(), 90), "sound: the node still limps")
     comes_back(depot, 30)
     depot.run([f"UPDATE readings SET note = md5('{n}' || id) WHERE id <= 5000" for n in range(60)])
-    f.expect(until(lambda: len(list((depot.dir / "rows").glob("*.sst"))) < 60, 30), "compacts: files pile up")
+    f.expect(until(lambda: count_files(depot) < 60, 30), "compacts: files pile up")
 
 
 @contextmanager

@@ -5,7 +5,7 @@ import time
 
 from rig import case, until
 from steps_disk import spoil_sector
-from steps_store import READINGS, comes_back, flip, insert, log, records, salvage, segments, tables
+from steps_store import READINGS, comes_back, count_files, flip, insert, log, records, salvage, segments, tables
 
 
 def only_depot_with_a_bad_bit(f, is_in_history):
@@ -30,7 +30,7 @@ def only_depot_with_a_bad_bit(f, is_in_history):
     f.expect("is damaged" not in log(depot)[before:], f"salvage: it said {said}, and the node says again that a file is damaged")
     backup = subprocess.run([f.opts.bin, "backup", "--data", depot.dir, f.dir / "backup"], capture_output=True, text=True)
     f.expect(not backup.returncode, f"backup: {backup.stderr[:100]}")
-    f.expect(until(lambda: len(tables(depot)) < 40, 15), f"compaction: 40 commits have left {len(tables(depot))} files")
+    f.expect(until(lambda: count_files(depot) < 40, 15), f"compaction: 40 commits have left {count_files(depot)} files")
 
 
 @case("stuck", "DISK-1")

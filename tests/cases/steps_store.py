@@ -101,6 +101,11 @@ def segments(node):
     return sorted((node.dir / "rows").glob("*.seg"), key=lambda path: path.stat().st_size)
 
 
+def count_files(node):
+    """How many tables and segments there are. The node may be running."""
+    return sum(path.suffix in (".sst", ".seg") for path in (node.dir / "rows").iterdir())
+
+
 def spoil_rows(node, percent):
     """Changes a bit in the node's largest segment. Without one, its rows are in the first part of its largest table."""
     path = (segments(node) or tables(node))[-1]

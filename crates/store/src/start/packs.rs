@@ -41,7 +41,7 @@ pub(super) fn move_into_segments(
                 rows += 1;
             }
             writes.delete_key(window.key());
-            progress.say(|| format!("step 1 of 3, {rows} rows moved"));
+            progress.say(|| format!("step 1 of 4, {rows} rows moved"));
             if part.bytes() >= segment_bytes {
                 break;
             }
@@ -54,4 +54,18 @@ pub(super) fn move_into_segments(
         engine.swap_segments(&swap, || engine.write(writes))?;
     }
     Ok(())
+}
+
+/// Until a compaction has dropped the deleted packs, they take half of the folder, and every merge steps over them.
+/// Without room for one, that is left to the node.
+pub(super) fn free_packs(engine: &Engine) -> Result<()> {
+    if engine.layers().layers().is_empty() {
+        return Ok(());
+    }
+    engine.flush()?;
+    match engine.compact_all() {
+        // One that has met damage leaves the twin as it was, too.
+        Err(error) if error.is_bad_disk() => Ok(()),
+        compacted => compacted,
+    }
 }

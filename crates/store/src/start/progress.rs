@@ -55,9 +55,9 @@ impl Progress {
     pub(crate) fn show(&self, step: Step, rows: u64) {
         self.say(|| match step {
             Step::Read { rows: done } => {
-                format!("step 2 of 3, {} of {rows} rows read", done.min(rows))
+                format!("step 2 of 4, {} of {rows} rows read", done.min(rows))
             }
-            Step::Compared { keys } => format!("step 3 of 3, {keys} index entries compared"),
+            Step::Compared { keys } => format!("step 3 of 4, {keys} index entries compared"),
         });
     }
 

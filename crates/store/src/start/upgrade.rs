@@ -35,7 +35,7 @@ use crate::rocks::errors::from_rocksdb;
 use crate::rocks::health::{bytes_in, room_for};
 use crate::rocks::log_files;
 use crate::start::format_2::{DatabaseOfFormat2, refuse_held_batches};
-use crate::start::packs::move_into_segments;
+use crate::start::packs::{free_packs, move_into_segments};
 use crate::start::progress::Progress;
 use crate::store::Store;
 use crate::upgrade::{Format, Locals, Owner, node_id};
@@ -197,6 +197,7 @@ fn make_twin(
     if format != Format::Two {
         let rows = store.snapshot().user_rows();
         store.derive_anew(&|step| progress.show(step, rows))?;
+        progress.while_running("step 4 of 4, compacting", || free_packs(&store.shared.engine))?;
     }
     store.close();
     drop(store);
