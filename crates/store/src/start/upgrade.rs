@@ -197,7 +197,9 @@ fn make_twin(
     if format != Format::Two {
         let rows = store.snapshot().user_rows();
         store.derive_anew(&|step| progress.show(step, rows))?;
-        progress.while_running("step 4 of 4, compacting", || free_packs(&store.shared.engine))?;
+        progress.while_running("step 4 of 4, compacting", || {
+            free_packs(&store.shared.engine)
+        })?;
     }
     store.close();
     drop(store);
