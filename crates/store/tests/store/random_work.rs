@@ -1,7 +1,8 @@
 //! Where rows are stored must never show. Nodes that keep theirs in segments do random work, and are compared with one that
 //! keeps each row under its own key.
 //!
-//! A seed fixes every id and stamp. So the digests that `--nocapture` prints also compare two builds of the store.
+//! A seed fixes every id and stamp, unless threads share a commit. So most of the digests that `--nocapture` prints also
+//! compare two builds of the store.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
