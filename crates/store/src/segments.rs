@@ -25,6 +25,7 @@ mod frame;
 pub(crate) mod group;
 mod index;
 pub(crate) mod list;
+pub(crate) mod loose_set;
 mod page_cache;
 pub(crate) mod probe;
 pub(crate) mod reader;
