@@ -25,7 +25,6 @@ mod frame;
 pub(crate) mod group;
 mod index;
 pub(crate) mod list;
-pub(crate) mod loose_set;
 mod page_cache;
 pub(crate) mod probe;
 pub(crate) mod reader;

@@ -380,10 +380,7 @@ fn whatever_befalls_one_file_the_node_gives_no_wrong_answer_and_mends_itself() {
     {
         Some((first, end)) => (first.parse().unwrap()..end.parse().unwrap()).collect(),
         // Every harm to the first four kinds and the last, and one to each of the others.
-        None => (0..16)
-            .chain([16, 21, 26, 28, 32, 39, 40, 46])
-            .chain(48..52)
-            .collect(),
+        None => (0..16).chain([16, 21, 26, 28, 32, 39, 40, 46]).chain(48..52).collect(),
     };
     let seeds = std::sync::Mutex::new(seeds.into_iter());
     let next = || seeds.lock().unwrap().next();

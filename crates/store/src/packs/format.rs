@@ -71,8 +71,7 @@ impl<'a> PackBuilder<'a> {
         for (field, piece) in self.stamps.iter_mut().zip(pieces.stamps) {
             field.push(piece);
         }
-        self.columns
-            .reserve(pieces.cells.len().saturating_sub(self.columns.len()));
+        self.columns.reserve(pieces.cells.len().saturating_sub(self.columns.len()));
         let mut place = 0;
         for &(id, tag, value) in &pieces.cells {
             while self.columns.get(place).is_some_and(|column| column.id < id) {
@@ -514,9 +513,7 @@ impl<'a> PackedRow<'a> {
     fn put_pieces(self, out: &mut Vec<u8>) -> Option<()> {
         let put = |out: &mut Vec<u8>, parts: [&[u8]; 3]| {
             for part in parts {
-                if !part.is_empty() {
-                    out.extend_from_slice(part);
-                }
+                put_short(out, part);
             }
         };
         for field in &self.directory.stamps {

@@ -119,6 +119,7 @@ impl<'a> DocumentReader<'a> {
         let keys = Vec::from_iter(sorted.iter().map(|(row, _)| *row));
         let sources = self.snapshot.layers().locate_all(&keys);
         let sources = sources.map_err(|error| self.snapshot.engine().note(error))?;
+        self.loose.expect(rows.len());
         for ((row, index), source) in sorted.into_iter().zip(sources) {
             self.read(row, source, |row| found.add(index, row))?;
             if found.records.len() > TOGETHER_BYTES_MAX {
@@ -149,10 +150,10 @@ impl<'a> DocumentReader<'a> {
             (loose, source) => loose.is_some() || source.is_some(),
         };
         let key = keys::row(keys::GRAVE, row);
-        let read = |record: &[u8]| found(StoredRow::Loose(Record(record)));
+        let mut read = |record: &[u8]| found(StoredRow::Loose(Record(record)));
         let grave = if is_marked {
             // Such rows are scattered among the graves, and would only lead the cursor astray. New rows lie together.
-            self.snapshot.read_loose(&key, read)?
+            self.snapshot.read_key(&key)?.map(|record| read(&record))
         } else {
             self.graves.read(&key, read)?
         };

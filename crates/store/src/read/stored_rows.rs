@@ -19,15 +19,10 @@ impl Snapshot {
         probe: &mut Probe,
         read: impl FnOnce(StoredRow<'_>) -> T,
     ) -> Result<Option<T>> {
-        let mut read = Some(read);
-        let loose = self.read_loose(&keys::row(keys::DOCUMENT, row), |record| {
-            let read = read.take()?;
-            let is_marker = record == MARKER && row.table >= TableId::FIRST_USER;
-            (!is_marker).then(|| read(StoredRow::Loose(Record(record))))
-        })?;
-        let Some(read) = read else {
-            return Ok(loose.flatten());
-        };
+        if let Some(loose) = self.read_key(&keys::row(keys::DOCUMENT, row))? {
+            let is_marker = *loose == *MARKER && row.table >= TableId::FIRST_USER;
+            return Ok((!is_marker).then(|| read(StoredRow::Loose(Record(&loose)))));
+        }
         let stored = probe.visible(self.layers(), row);
         Ok(stored.map_err(|error| self.engine().note(error))?.map(read))
     }

@@ -40,7 +40,6 @@ use crate::rocks::watermark::{Level, Watermark, last_copy};
 use crate::segments;
 use crate::segments::file::{Moment, REWRITTEN, SegmentFolder};
 use crate::segments::list::{Layers, Segment, Swap};
-use crate::segments::loose_set::{LooseChanges, LooseSet};
 use crate::segments::rewrite::Passes;
 use crate::size::Size;
 
@@ -103,7 +102,6 @@ pub(crate) struct Engine {
     pub(crate) passes: Mutex<Passes>,
     pub(crate) parking: Parking,
     pub(crate) backlog: Backlog,
-    pub(crate) loose_set: LooseSet,
     pub(crate) health: Health,
     /// How often damage has been met in this run. It is locked while the database begins or ceases to limp.
     findings: Mutex<u64>,
@@ -233,7 +231,6 @@ impl Engine {
             passes: Mutex::default(),
             parking: Parking::default(),
             backlog: Backlog::default(),
-            loose_set: LooseSet::new(cache_bytes),
             health,
             findings: Mutex::new(0),
             started_limping,
@@ -356,7 +353,6 @@ impl Engine {
             .lock()
             .copy_write(number, writes.batch.data());
         wal_padding.prepare(self.db.path(), bytes);
-        self.loose_set.note(&writes.loose_changes);
         let written = self.change(|db| db.write_opt(writes.batch, &synced()));
         self.pages.note_keys(&writes.changed);
         let mut copied = copying.map(|sync| sync?.finish());
@@ -448,9 +444,6 @@ impl Engine {
         self.watermark
             .lock()
             .begin_ingestion(&mut self.own_heads.lock());
-        for file in files {
-            self.loose_set.note(&file.loose_changes);
-        }
         let ingested = self.change(|db| db.ingest_external_file_opts(&options, paths));
         self.pages
             .note_ranges(files.iter().map(|file| &file.changed));
@@ -688,7 +681,6 @@ impl Engine {
                 path,
                 changed: ChangedRanges::default(),
                 loose: LooseWrites::default(),
-                loose_changes: LooseChanges::default(),
             },
         })
     }
@@ -713,7 +705,6 @@ pub(crate) struct Writes {
     batch: WriteBatch,
     changed: ChangedKeys,
     loose: LooseWrites,
-    loose_changes: LooseChanges,
     /// Given if it is known what the batch will be applied to.
     layers: Option<Arc<Layers>>,
     /// The entries for each bucket of a packed space, in the order in which they were written.
@@ -731,7 +722,6 @@ impl Writes {
 
     /// Deletes `key` even if that brings a row of a segment to light.
     pub(crate) fn delete_key(&mut self, key: &[u8]) {
-        self.loose_changes.note(key, false);
         self.changed.add(key);
         match Shape::of(key) {
             Some(shape) => self.change_bucket(shape, key, None),
@@ -828,7 +818,6 @@ impl Sink for Writes {
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.changed.add(key);
         self.loose.add(key);
-        self.loose_changes.note(key, true);
         if let Some(shape) = Shape::of(key) {
             self.change_bucket(shape, key, Some(value));
         } else if keys::is_additive(key) {
@@ -854,7 +843,6 @@ pub(crate) struct WrittenFile {
     path: TempPath,
     changed: ChangedRanges,
     loose: LooseWrites,
-    loose_changes: LooseChanges,
 }
 
 /// One that is still being written.
@@ -885,7 +873,6 @@ impl SortedFile<'_> {
             return Ok(());
         }
         self.file.changed.add(key);
-        self.file.loose_changes.note(key, value.is_some());
         if value.is_some() {
             self.file.loose.add(key);
         }

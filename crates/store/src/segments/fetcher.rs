@@ -4,9 +4,9 @@ use siding_disk::Result;
 use smallvec::SmallVec;
 
 use crate::segments::finger::Source;
+use crate::segments::list::Layers;
 use crate::segments::frame::Extent;
 use crate::segments::group::{Entry, Group};
-use crate::segments::list::Layers;
 use crate::segments::reader::{SegmentReader, read_extent};
 
 /// A group follows the last if no more than this lies between.

@@ -55,12 +55,7 @@ impl Probe {
 
     /// Reads a row that has been located, and is not marked.
     #[inline]
-    pub(crate) fn read(
-        &mut self,
-        layers: &Layers,
-        source: &Source,
-        row: RowKey,
-    ) -> Result<StoredRow<'_>> {
+    pub(crate) fn read(&mut self, layers: &Layers, source: &Source, row: RowKey) -> Result<StoredRow<'_>> {
         let name = [source.layer, source.segment, source.entry.extent.offset];
         // A few newer rows among those of a pack are not to push it out.
         let is_large = source.entry.members.slots.count_ones() >= 16;

@@ -53,10 +53,7 @@ impl Search<'_> {
             let Some(segment) = segments.get(number) else {
                 break;
             };
-            let (first, last) = (
-                row_of(&segment.listing.first),
-                row_of(&segment.listing.last),
-            );
+            let (first, last) = (row_of(&segment.listing.first), row_of(&segment.listing.last));
             start += rows[start..].partition_point(|row| *row < first);
             let end = start + rows[start..].partition_point(|row| *row <= last);
             if start < end {
@@ -83,10 +80,7 @@ impl Search<'_> {
             let Some(summary) = summaries.get(number) else {
                 break;
             };
-            let (first, last) = (
-                summary.first.row(Ending::FIRST),
-                summary.last.row(Ending::LAST),
-            );
+            let (first, last) = (summary.first.row(Ending::FIRST), summary.last.row(Ending::LAST));
             start += rows[start..].partition_point(|row| *row < first);
             let end = start + rows[start..].partition_point(|row| *row <= last);
             if self.found[start..end].iter().any(Option::is_none) {
@@ -97,13 +91,7 @@ impl Search<'_> {
         Ok(())
     }
 
-    fn search_page(
-        &mut self,
-        page: &Page,
-        (layer, segment): (u32, u32),
-        mut start: usize,
-        end: usize,
-    ) {
+    fn search_page(&mut self, page: &Page, (layer, segment): (u32, u32), mut start: usize, end: usize) {
         let rows = &self.rows[..end];
         for (place, (window, slots)) in page.slots().enumerate() {
             if self.filter[self.word(window)] & slots == 0 {
@@ -112,9 +100,7 @@ impl Search<'_> {
             let first = window.row(Ending::FIRST);
             start += rows[start..].iter().take_while(|row| **row < first).count();
             let entry = page.entry(place);
-            let in_window = rows[start..]
-                .iter()
-                .take_while(|row| Window::of(**row) == window);
+            let in_window = rows[start..].iter().take_while(|row| Window::of(**row) == window);
             for (row, found) in in_window.zip(&mut self.found[start..]) {
                 if found.is_none() && entry.members.has(Ending::of(*row)) {
                     *found = Some(Source {

@@ -179,11 +179,7 @@ fn layers_answer_as_a_map_would() {
         for (row, source) in rows.iter().zip(layers.locate_all(&rows).unwrap()) {
             let found = source.map(|source| match source.has_markers() {
                 true => MARKER.to_vec(),
-                false => probe
-                    .read(&layers, &source, *row)
-                    .unwrap()
-                    .to_record()
-                    .unwrap(),
+                false => probe.read(&layers, &source, *row).unwrap().to_record().unwrap(),
             });
             assert_eq!(found.as_ref(), model.get(&key_of(*row)), "seed {seed}");
         }
