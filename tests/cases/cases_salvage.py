@@ -91,16 +91,15 @@ def stale_watermark_hides_a_deleted_file(f):
     depot, tablet = f.pair(*READINGS)
     tablet.cut()
     watermark = (tablet.dir / "rows" / "WATERMARK").read_bytes()
-    tablet.run([insert(1, 5000), insert(5001, 5010)])
+    tablet.run([insert(1, 50000), insert(50001, 50010)])
     tablet.kill()
     (tablet.dir / "rows" / "WATERMARK").write_bytes(watermark)
-    for path in tables(tablet)[-1], *segments(tablet):
-        path.unlink()
+    tables(tablet)[-1].unlink()
     tablet.heal()
     tablet.start()
     f.sync()
     rows = depot.one("SELECT count(*) FROM readings")
-    f.expect(rows == 5010 or listed(depot), f"durable: {rows} of 5010 acknowledged rows are left, and nothing is listed")
+    f.expect(rows == 50010 or listed(depot), f"durable: {rows} of 50010 acknowledged rows are left, and nothing is listed")
 
 
 # Keeps a copy of the watermark as it was when it was last synced.
@@ -239,7 +238,7 @@ def commit_is_acknowledged_without_its_watermark(f):
 @case("loss", "STORE-21")
 def large_commit_is_acknowledged_without_its_watermark(f):
     """The same for a commit whose record is in the list of files."""
-    commit_while_the_watermark_fails(f, 5000)
+    commit_while_the_watermark_fails(f, 20000)
 
 
 # While the file $FULL exists, only the log finds the disk full.
@@ -331,9 +330,9 @@ def lose_file_with_a_delete(f, depot):
     depot.start()
     collect(f, depot, "id <= 100")
     before = set(depot.dir.glob("rows/*.sst"))
-    depot.rows(insert(501, 5500))  # Such a commit first turns the log into a file.
+    depot.rows("CREATE TABLE filling AS SELECT generate_series(1, 20000) n")  # Such a commit first turns the log into a file.
     file = min(set(depot.dir.glob("rows/*.sst")) - before)
-    depot.run([insert(5501, 5510), insert(5511, 5520), "UPDATE readings SET mm = 1 WHERE id % 10 = 0"])
+    depot.run([insert(501, 5500), insert(5501, 5510), insert(5511, 5520), "UPDATE readings SET mm = 1 WHERE id % 10 = 0"])
     collect(f, depot, "id BETWEEN 5491 AND 5500 OR id > 5515")
     for node in f.nodes:
         node.cut()
