@@ -5,9 +5,8 @@ use siding_disk::Result;
 
 use crate::history::page::{self, Page};
 use crate::keys;
-use crate::packs::Window;
-use crate::packs::format::{Pack, PackBuilder, count_rows, may_have};
-use crate::read::packed_rows::{unpack, unpack_each};
+use crate::packs::format::{Pack, PackBuilder};
+use crate::packs::{Window, unpack_each};
 use crate::rocks::packed::{Shape, Unpacker};
 
 /// The key of the row in this slot of the first window of a user's table.
@@ -31,12 +30,7 @@ pub fn read_pack(bytes: &[u8]) -> Result<Vec<Vec<u8>>> {
     let window = Window::of_row(row_key(0).as_ref()).expect("users' rows can be packed");
     let pack = Pack::new(window, bytes)?;
     // A look-up or a scan of one column may meet what a read of whole rows would refuse.
-    for key in (0..64).map(row_key) {
-        if may_have(bytes, key.as_ref()) {
-            _ = unpack(window, bytes, key.as_ref());
-        }
-    }
-    for number in 0..count_rows(bytes) {
+    for number in 0..pack.slots().count_ones() as usize {
         let mut record = Vec::new();
         _ = pack.row(number).put_record(&mut record);
         let mut place = 0;

@@ -1,22 +1,11 @@
-//! Packs: many neighbouring rows stored as one value, column by column.
+//! Packs: many neighbouring rows stored together, column by column.
 //!
-//! Rows that were inserted together have consecutive ids and nearly the same stamps and columns. A
-//! key for each costs far more to write, compact and scan than the values themselves do. So ids are
-//! grouped into [`Window`]s of 64, and a window may have one *pack*. A row that is stored under its
-//! own key is *loose*:
+//! Rows that were inserted together have consecutive ids and nearly the same stamps and columns. So ids are grouped into
+//! [`Window`]s of 64, and what the rows of one have in common is stored once. A scan reads only the columns that it wants, and
+//! any row's record can be put together again, byte for byte.
 //!
-//! ```text
-//! d | table | window     the pack         rows 0, 1, 2, 3 ... 63, as they were when it was made
-//! d | table | row 2      a record         row 2 has been updated since
-//! d | table | row 3      nothing          a marker: row 3 is no longer visible
-//! ```
-//!
-//! **A loose key always beats the pack.** So a small commit never rewrites a pack. Large changes make
-//! packs as their sorted runs become files, and fold the loose keys of those windows into them
-//! (`write/packer.rs`). Rows that came a few at a time are packed later (`store/repack.rs`).
-//!
-//! The rest of the store does not know. It reads and writes `d | table | row` as if each row had its
-//! own key, and gets back exactly the bytes that it wrote (`read/packed_rows.rs`).
+//! [Segments](crate::segments) hold the packs. Up to format 11 RocksDB did, each under the key of its window, and an upgrade
+//! or a salvage still finds them there.
 
 #[cfg(test)]
 #[path = "../../crdt/src/document/arbitrary.rs"]
@@ -25,8 +14,10 @@ pub(crate) mod backlog;
 pub(crate) mod format;
 
 use siding_crdt::{RowId, RowKey, TableId};
+use siding_disk::Result;
 
 use crate::keys;
+use crate::packs::format::{Pack, StoredRow};
 
 /// How many consecutive counters a window has. A look-up reads a whole pack, so more would slow it.
 pub(crate) const WINDOW_ROWS: u8 = 64;
@@ -34,11 +25,11 @@ pub(crate) const WINDOW_ROWS: u8 = 64;
 const WINDOW_KEY_LEN: usize = 18;
 pub(crate) const ROW_KEY_LEN: usize = 1 + RowKey::LEN;
 
-/// The value of a loose key that hides a packed row. No record is empty.
+/// The value of a loose key that hides a segment's row. No record is empty.
 pub(crate) const MARKER: &[u8] = &[];
 
 /// The rows of a user's table whose ids differ only in the birthmark and the counter's lowest bits.
-/// It is also the key of their pack, which sorts just before their own keys.
+/// As a key, it sorts just before theirs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Window([u8; WINDOW_KEY_LEN]);
 
@@ -68,14 +59,6 @@ impl Window {
         &self.0
     }
 
-    /// The greatest key that a row of this window can have.
-    pub(crate) fn last_key(&self) -> [u8; ROW_KEY_LEN] {
-        let mut key = [u8::MAX; ROW_KEY_LEN];
-        key[..WINDOW_KEY_LEN].copy_from_slice(&self.0);
-        key[WINDOW_KEY_LEN - 1] |= WINDOW_ROWS - 1;
-        key
-    }
-
     #[inline]
     pub(crate) fn table(&self) -> TableId {
         let [_, a, b, c, d, ..] = self.0;
@@ -88,4 +71,18 @@ impl Window {
         id[..WINDOW_KEY_LEN - 5].copy_from_slice(&self.0[5..]);
         RowId(u128::from_be_bytes(id))
     }
+}
+
+/// The key and the record of each row of a pack.
+pub(crate) fn unpack_each(
+    window: Window,
+    pack: &[u8],
+) -> Result<Vec<([u8; ROW_KEY_LEN], Vec<u8>)>> {
+    let (pack, mut ids, mut rows) = (Pack::new(window, pack)?, Vec::new(), Vec::new());
+    pack.list_ids(&mut ids)?;
+    for (number, id) in ids.into_iter().enumerate() {
+        let key = keys::row(keys::DOCUMENT, RowKey::new(window.table(), id));
+        rows.push((key, StoredRow::Packed(pack.row(number)).to_record()?));
+    }
+    Ok(rows)
 }

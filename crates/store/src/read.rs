@@ -8,7 +8,6 @@ pub(crate) mod departures;
 pub(crate) mod lookup;
 pub(crate) mod loose;
 pub(crate) mod merged_rows;
-pub(crate) mod packed_rows;
 pub(crate) mod ranges;
 pub(crate) mod recent;
 pub(crate) mod schema;

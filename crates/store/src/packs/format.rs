@@ -23,17 +23,12 @@ use smallvec::SmallVec;
 
 use crate::packs::{ROW_KEY_LEN, WINDOW_KEY_LEN, WINDOW_ROWS, Window};
 
-/// A longer record stays loose. It would gain little, and would make its neighbours slow to look up.
+/// A longer record is stored by itself. It would gain little, and would make its neighbours slow to look up.
 const RECORD_BYTES_MAX: usize = 512;
 /// In place of a tag, for a row that has no cell in the column.
 const ABSENT: u8 = u8::MAX;
 
 const _: () = assert!(RECORD_BYTES_MAX * WINDOW_ROWS as usize <= u16::MAX as usize);
-
-/// Whether a record is short and plain enough to go into a pack.
-pub(crate) fn is_packable(record: &[u8]) -> bool {
-    (1..=RECORD_BYTES_MAX).contains(&record.len()) && Record(record).pieces().is_some()
-}
 
 /// One for each row.
 type Pieces<'a> = SmallVec<[&'a [u8]; WINDOW_ROWS as usize]>;
@@ -55,7 +50,7 @@ struct ColumnBuilder<'a> {
 }
 
 impl<'a> PackBuilder<'a> {
-    /// Adds a row whose key is greater than the last one's. False if it has to stay loose.
+    /// Adds a row whose key is greater than the last one's. False if it cannot be packed.
     pub(crate) fn add(&mut self, key: &'a [u8], record: &'a [u8]) -> bool {
         let slot = slot_of(key);
         // Two ids can differ in their birthmarks alone.
@@ -330,35 +325,6 @@ fn damaged() -> Error {
     Error::damaged("a pack of rows")
 }
 
-/// The counters of a window for which its pack has a row.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Slots(u64);
-
-impl Slots {
-    pub(crate) fn of(pack: &[u8]) -> Result<Self> {
-        Reader(pack).u64().map(Self).ok_or_else(damaged)
-    }
-
-    pub(crate) fn count(self) -> usize {
-        self.0.count_ones() as usize
-    }
-
-    /// Whether the pack has the row with this key, or another with its counter.
-    pub(crate) fn has(self, key: &[u8]) -> bool {
-        self.0 & 1 << slot_of(key) != 0
-    }
-}
-
-/// How many rows a pack has.
-pub(crate) fn count_rows(pack: &[u8]) -> usize {
-    Slots::of(pack).map_or(0, Slots::count)
-}
-
-/// False only if the pack is sure not to have the row with this key.
-pub(crate) fn may_have(pack: &[u8], key: &[u8]) -> bool {
-    Slots::of(pack).ok().is_none_or(|slots| slots.has(key))
-}
-
 fn read_directory(first_row: RowId, bytes: &[u8]) -> Option<Directory> {
     let (mut reader, length) = (Reader(bytes), u32::try_from(bytes.len()).ok()?);
     let slots = reader.u64()?;
@@ -414,17 +380,6 @@ impl<B: AsRef<[u8]>> Pack<B> {
             slots &= slots - 1;
         }
         Ok(())
-    }
-
-    /// The row of the pack's window that has this key.
-    pub(crate) fn find(&self, key: &[u8]) -> Result<Option<PackedRow<'_>>> {
-        let (slots, bit) = (self.directory.slots, 1 << slot_of(key));
-        if slots & bit == 0 {
-            return Ok(None);
-        }
-        let row = self.row((slots & (bit - 1)).count_ones() as usize);
-        let birthmark = self.directory.birthmarks.whole(row.bytes, row.number);
-        Ok((*birthmark.ok_or_else(damaged)? == key[WINDOW_KEY_LEN..]).then_some(row))
     }
 
     #[inline]
@@ -514,7 +469,9 @@ impl<'a> PackedRow<'a> {
     fn put_pieces(self, out: &mut Vec<u8>) -> Option<()> {
         let put = |out: &mut Vec<u8>, parts: [&[u8]; 3]| {
             for part in parts {
-                put_short(out, part);
+                if !part.is_empty() {
+                    out.extend_from_slice(part);
+                }
             }
         };
         for field in &self.directory.stamps {
@@ -579,7 +536,8 @@ mod tests {
     }
 
     #[test]
-    fn a_record_that_would_not_come_back_byte_for_byte_stays_loose() {
+    fn a_record_that_would_not_come_back_byte_for_byte_is_not_packed() {
+        let is_packable = |record: &[u8]| PackBuilder::default().add(&[0; ROW_KEY_LEN], record);
         let stamps = [&[1, 26][..], &[0; 26]].concat();
         assert!(is_packable(&[&stamps[..], &[4, 0, 0]].concat()));
         assert!(!is_packable(&[&stamps[..], &[0x84, 0, 0, 0]].concat()));
@@ -588,16 +546,13 @@ mod tests {
     proptest! {
         #[test]
         fn a_pack_gives_back_the_very_bytes_of_its_rows(mut rows in rows()) {
-            let all = rows.clone();
             let Some((window, bytes)) = pack(&mut rows) else { return Ok(()) };
             let (pack, mut ids) = (Pack::new(window, bytes).unwrap(), Vec::new());
             pack.list_ids(&mut ids).unwrap();
             let key = |id| keys::row(keys::DOCUMENT, RowKey::new(TableId::FIRST_USER, id));
             prop_assert!(ids.into_iter().map(key).eq(rows.keys().copied()));
-            for (key, record) in &all {
-                let found = pack.find(key).unwrap();
-                prop_assert_eq!(found.is_some(), rows.contains_key(key));
-                let Some(row) = found else { continue };
+            for (number, record) in rows.values().enumerate() {
+                let row = pack.row(number);
                 let mut unpacked = Vec::new();
                 row.put_record(&mut unpacked).unwrap();
                 prop_assert_eq!(&unpacked, record);
@@ -616,12 +571,9 @@ mod tests {
             bytes.truncate(if cut { at } else { bytes.len() });
             let Ok(pack) = Pack::new(window, &bytes) else { return Ok(()) };
             _ = pack.list_ids(&mut Vec::new());
-            for number in 0..count_rows(&bytes) {
+            for number in 0..pack.slots().count_ones() as usize {
                 _ = pack.row(number).put_record(&mut Vec::new());
                 _ = pack.row(number).value(ColumnId::FIRST_USER, &mut 0);
-            }
-            for key in rows.keys() {
-                _ = pack.find(key);
             }
         }
     }

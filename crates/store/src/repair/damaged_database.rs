@@ -23,8 +23,8 @@ use siding_crdt::{Document, Dot, DotSet, Fingerprint, Head, ScopeId, Seq, Writer
 use siding_disk::Result;
 
 use crate::keys;
+use crate::packs::unpack_each;
 use crate::packs::{MARKER, Window};
-use crate::read::packed_rows::unpack_each;
 use crate::read::ranges::{decode_head, head_key};
 use crate::repair::damaged_segments::{DamagedSegments, LayeredRow, ReadableList};
 use crate::rocks::collected_places::CollectedPlaces;

@@ -68,6 +68,14 @@ impl Encoder {
         self.held.push(Held { row, record });
     }
 
+    /// Adds a whole group that is not salted.
+    pub(super) fn add_frame(&mut self, mut entry: Entry, frame: &[u8]) {
+        self.close_window();
+        entry.extent.offset = self.out.next_offset();
+        self.out.entries.push(entry);
+        self.out.frames.extend_from_slice(frame);
+    }
+
     /// About how much it holds.
     pub(super) fn bytes(&self) -> usize {
         self.out.frames.len() + self.records.len()
@@ -100,6 +108,10 @@ impl Encoder {
 }
 
 impl Groups {
+    fn next_offset(&self) -> u32 {
+        u32::try_from(self.frames.len()).expect("an encoder is emptied often")
+    }
+
     /// Packs those of `rows` that can be, if they are enough, and returns their slots.
     fn put_pack(&mut self, rows: &[Held], records: &[u8]) -> u64 {
         if rows.len() < PACK_ROWS_MIN || rows[0].record.is_empty() {
@@ -137,7 +149,7 @@ impl Groups {
             body
         };
         let window = Window::of(like.row);
-        let offset = u32::try_from(self.frames.len()).expect("an encoder is emptied often");
+        let offset = self.next_offset();
         let length = group::put(&mut self.frames, window, members, form, body);
         self.entries.push(Entry {
             window,

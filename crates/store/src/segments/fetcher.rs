@@ -24,6 +24,22 @@ pub(super) struct Fetchers(SmallVec<[Fetcher; 1]>);
 impl Fetchers {
     #[inline]
     pub(super) fn group(&mut self, layers: &Layers, source: &Source) -> Result<Group> {
+        let (fetcher, reader, ahead_max) = self.choose(layers, source);
+        fetcher.group(reader, &source.entry, ahead_max)
+    }
+
+    /// Its bytes, which have not been checked.
+    pub(super) fn frame(&mut self, layers: &Layers, source: &Source) -> Result<Vec<u8>> {
+        let (fetcher, reader, ahead_max) = self.choose(layers, source);
+        fetcher.read(reader, source.entry.extent, ahead_max)
+    }
+
+    #[inline]
+    fn choose<'a>(
+        &mut self,
+        layers: &'a Layers,
+        source: &Source,
+    ) -> (&mut Fetcher, &'a SegmentReader, u64) {
         let (layer, segment) = (source.layer as usize, source.segment as usize);
         if self.0.len() <= layer {
             self.0.resize_with(layer + 1, Fetcher::default);
@@ -32,7 +48,7 @@ impl Fetchers {
         let sharers = if layer == 0 { 1 } else { layers.layers().len() };
         let ahead_max = AHEAD_BYTES_MAX.min(ALL_AHEAD_BYTES_MAX / sharers as u64);
         let reader = &layers.layers()[layer][segment].reader;
-        self.0[layer].group(reader, &source.entry, ahead_max)
+        (&mut self.0[layer], reader, ahead_max)
     }
 }
 

@@ -100,7 +100,6 @@ impl AsRef<[u8]> for Tail {
     }
 }
 
-#[expect(clippy::large_enum_variant, reason = "most groups read are packs")]
 enum Body {
     Pack(Pack<Tail>),
     /// With where each record is.
@@ -114,37 +113,64 @@ pub(crate) struct Group {
     body: Body,
 }
 
+/// What a frame says before its body.
+struct Head<'a> {
+    tag: u8,
+    window: Window,
+    members: Members,
+    body: &'a [u8],
+}
+
+#[inline]
+fn read_head(frame: &[u8], offset: u32) -> Option<Head<'_>> {
+    let (tag, contents) = frame::open(frame, offset).filter(|(tag, _)| *tag < 2 * IS_COMPRESSED)?;
+    let mut reader = Reader(contents);
+    let first = RowKey::from_bytes(reader.take(RowKey::LEN)?)?;
+    let members = Members {
+        slots: match tag & HAS_SEVERAL {
+            0 => 1 << Ending::of(first).slot(),
+            _ => reader.u64()?,
+        },
+        birthmark: Ending::of(first).birthmark(),
+        are_markers: tag & ARE_MARKERS != 0,
+    };
+    Some(Head {
+        tag,
+        window: Window::of(first),
+        members,
+        body: reader.0,
+    })
+}
+
+/// Whether `frame` is a sound group with the rows of `entry` and no others.
+pub(super) fn is_exactly(frame: &[u8], entry: &Entry) -> bool {
+    read_head(frame, entry.extent.offset)
+        .is_some_and(|head| (head.window, head.members) == (entry.window, entry.members))
+}
+
 impl Group {
     /// `None` unless `bytes` are a sound group that belongs at `offset`.
     pub(super) fn decode(bytes: Vec<u8>, offset: u32) -> Option<Self> {
-        let (tag, contents) = frame::open(&bytes, offset)?;
-        if tag >= 2 * IS_COMPRESSED {
-            return None;
-        }
-        let mut reader = Reader(contents);
-        let first = RowKey::from_bytes(reader.take(RowKey::LEN)?)?;
-        let members = Members {
-            slots: match tag & HAS_SEVERAL {
-                0 => 1 << Ending::of(first).slot(),
-                _ => reader.u64()?,
-            },
-            birthmark: Ending::of(first).birthmark(),
-            are_markers: tag & ARE_MARKERS != 0,
-        };
+        let Head {
+            tag,
+            window,
+            members,
+            body,
+        } = read_head(&bytes, offset)?;
         let (start, bytes) = match tag & IS_COMPRESSED {
-            0 => (bytes.len() - reader.0.len(), bytes),
-            _ => (0, decompress(reader.0)?),
+            0 => (bytes.len() - body.len(), bytes),
+            _ => (0, decompress(body)?),
         };
         let tail = Tail { bytes, start };
         let body = if tag & IS_PACK == 0 {
             let records = find_records(tail.as_ref(), members)?;
             Body::Records(tail, records)
         } else {
-            let pack = Pack::starting_at(Window::of(first).row(Ending::FIRST).row, tail).ok()?;
+            let pack = Pack::starting_at(window.row(Ending::FIRST).row, tail).ok()?;
             (pack.slots() == members.slots).then_some(Body::Pack(pack))?
         };
         Some(Self {
-            window: Window::of(first),
+            window,
             members,
             body,
         })

@@ -16,10 +16,11 @@ use crate::segments::index::Page;
 const BYTES_MAX: usize = 32 << 20;
 
 type Slot = Mutex<Option<Arc<CachedPage>>>;
+type Slots = Vec<Slot>;
 
 static BYTES: AtomicUsize = AtomicUsize::new(0);
 /// The slots that have been filled. Some are of segments that have gone since.
-static FILLED: Mutex<Vec<(Weak<Box<[Slot]>>, usize)>> = Mutex::new(Vec::new());
+static FILLED: Mutex<Vec<(Weak<Slots>, usize)>> = Mutex::new(Vec::new());
 
 /// It counts towards the limit for as long as it lives.
 pub(super) struct CachedPage(Page);
@@ -40,7 +41,7 @@ impl Drop for CachedPage {
 }
 
 /// A place for each page of one index.
-pub(super) struct PageSlots(Arc<Box<[Slot]>>);
+pub(super) struct PageSlots(Arc<Slots>);
 
 impl PageSlots {
     pub(super) fn new(pages: usize) -> Self {

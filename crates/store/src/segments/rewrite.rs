@@ -24,7 +24,7 @@ use crate::segments::Key;
 use crate::segments::file::SegmentFolder;
 use crate::segments::list::{Layers, Segment, Swap};
 use crate::segments::probe::Probe;
-use crate::segments::window::row_of;
+use crate::segments::window::key_of;
 use crate::segments::writer::{PartWriter, SegmentBuilder};
 
 /// A quiet node lets so many layers stand, unless the lowest is due.
@@ -195,7 +195,8 @@ impl Step {
         let mut rows = inputs.cursor(&[keys::DOCUMENT], limit);
         let (mut output, mut window) = (Output::new(folder, self.base_rank)?, None);
         let mut beneath = Probe::default();
-        while let Some((key, record)) = rows.advance()? {
+        while let Some(row) = rows.peek()? {
+            let key = &key_of(row);
             let last_window = std::mem::replace(&mut window, Window::of_row(key));
             let is_long_enough = window != last_window && output.part.bytes() >= self.segment_bytes;
             if is_long_enough || output.part.is_file_full() {
@@ -205,7 +206,11 @@ impl Step {
                 }
                 output = Output::new(folder, self.base_rank)?;
             }
-            if record != MARKER || beneath.has_visible(&self.below, row_of(key))? {
+            if window != last_window && output.part.copy_window(&mut rows)? {
+                continue;
+            }
+            let (_, record) = rows.advance()?.expect("a row was peeked at");
+            if record != MARKER || beneath.has_visible(&self.below, row)? {
                 output.part.add(key, record)?;
             }
         }

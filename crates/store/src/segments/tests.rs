@@ -171,6 +171,25 @@ fn layers_answer_as_a_map_would() {
             assert!(found == expected, "seed {seed}: {start:?} to {end:?}");
         }
 
+        let builder = SegmentBuilder::new(folder.create(9).unwrap());
+        let (mut copy, mut rows) = (builder.part(), layers.cursor(START, END));
+        while rows.peek().unwrap().is_some() {
+            if !copy.copy_window(&mut rows).unwrap() {
+                let (key, record) = rows.advance().unwrap().unwrap();
+                copy.add(key, record).unwrap();
+            }
+        }
+        let copy = builder.finish(vec![copy.finish().unwrap()]).unwrap();
+        assert_eq!(
+            copy.as_ref().map_or(0, |it| it.listing.rows),
+            model.len() as u64
+        );
+        let copy = Arc::new(Layers::new(Vec::from_iter(copy)));
+        assert!(
+            Rows::from_iter(scan(&copy, START, END, true).unwrap()) == model,
+            "seed {seed}"
+        );
+
         let mut wanted = Vec::from_iter(model.keys().copied().step_by(1 + seed as usize % 9));
         wanted.extend((0..300).map(|_| any_key(random, counters)));
         wanted.sort_unstable();

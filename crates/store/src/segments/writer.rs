@@ -7,6 +7,7 @@ use siding_crdt::RowKey;
 use siding_disk::{Error, Result};
 
 use crate::segments::Key;
+use crate::segments::cursor::LayerCursor;
 use crate::segments::encoder::Encoder;
 use crate::segments::file::SegmentFile;
 use crate::segments::frame::{self, Extent};
@@ -133,12 +134,32 @@ impl PartWriter {
     #[inline]
     pub(crate) fn add(&mut self, key: &Key, record: &[u8]) -> Result<()> {
         let row = row_of(key);
-        self.part.note_rows(row, row, 1);
+        self.part.note_row(row);
         self.encoder.add(row, record);
+        self.write_if_due()
+    }
+
+    #[inline]
+    fn write_if_due(&mut self) -> Result<()> {
         if self.encoder.out.frames.len() >= WRITE_BYTES {
             self.write()?;
         }
         Ok(())
+    }
+
+    /// Adds the rows of the window that `rows` has just peeked into, if their group can be copied as it is. Tells whether so.
+    pub(crate) fn copy_window(&mut self, rows: &mut LayerCursor) -> Result<bool> {
+        let Some((entry, mut frame)) = rows.take_frame()? else {
+            return Ok(false);
+        };
+        for ending in entry.members.endings() {
+            self.part.note_row(entry.window.row(ending));
+        }
+        // Salting it again takes the salt out.
+        frame::salt(&mut frame, entry.extent.offset);
+        self.encoder.add_frame(entry, &frame);
+        self.write_if_due()?;
+        Ok(true)
     }
 
     /// About how much of the file it takes so far.
@@ -179,10 +200,10 @@ impl PartWriter {
 
 impl Part {
     #[inline]
-    fn note_rows(&mut self, first: RowKey, last: RowKey, count: u64) {
-        let ascends = self.bounds.is_none_or(|(_, before)| before < first);
+    fn note_row(&mut self, row: RowKey) {
+        let ascends = self.bounds.is_none_or(|(_, before)| before < row);
         assert!(ascends, "the rows of a part ascend");
-        self.bounds.get_or_insert((first, last)).1 = last;
-        self.rows += count;
+        self.bounds.get_or_insert((row, row)).1 = row;
+        self.rows += 1;
     }
 }

@@ -7,7 +7,7 @@ use siding_disk::Result;
 use crate::keys;
 use crate::options::Options;
 use crate::packs::Window;
-use crate::read::packed_rows::unpack_each;
+use crate::packs::unpack_each;
 use crate::rocks::engine::{Engine, Writes};
 use crate::rocks::errors::from_rocksdb;
 use crate::segments::list::Swap;
