@@ -10,6 +10,8 @@ use crate::chore::{Bell, Chore};
 
 /// How long the thread waits after a change before it looks, which bounds how often it wakes.
 const PAUSE: Duration = Duration::from_millis(500);
+/// Rewriting layers while more keep coming would write the same rows again and again.
+const LULL: Duration = Duration::from_secs(3);
 
 /// Starts the thread. It sleeps while nothing is written.
 pub fn start(store: &Arc<Store>) -> Result<Chore> {
@@ -27,7 +29,7 @@ pub fn start(store: &Arc<Store>) -> Result<Chore> {
 
 fn pack_all(store: &Store, bell: &Bell) -> siding_store::Result<()> {
     while !bell.is_stopped() {
-        match store.pack_rows()? {
+        match store.pack_rows_after(LULL)? {
             Packed::Step => {}
             Packed::PutOff => bell.pause(PAUSE),
             Packed::Nothing => break,

@@ -20,6 +20,8 @@ const SAVED_STEPS_MAX: usize = PLACING_LOOK_UPS * LOOK_UP_STEPS;
 const PATIENCE_MAX: usize = 1024;
 /// The cursor runs on to the next live key, however far that is. It fails at this many dead ones.
 const DEAD_KEYS_MAX: u64 = 1024;
+/// With a filter, the cursor is only for windows that have so many keys.
+const CROWDED_KEYS: u32 = 32;
 
 /// For one key space. It gives the right answers for keys in any order.
 pub(crate) struct LooseKeys {
@@ -61,8 +63,10 @@ impl LooseKeys {
     /// False only if RocksDB is sure to have nothing for this key.
     #[inline]
     pub(crate) fn may_have(&mut self, key: &Key) -> bool {
-        let filtered = self.snapshot.may_be_loose(key);
-        filtered.unwrap_or_else(|| !matches!(self.read(key, |_| ()), Ok(None)))
+        match self.snapshot.loose_filter() {
+            Some(filter) => filter.may_have(key),
+            None => !matches!(self.read(key, |_| ()), Ok(None)),
+        }
     }
 
     /// Calls `read` with the value that RocksDB has for `key`, if it has one.
@@ -72,8 +76,14 @@ impl LooseKeys {
         key: &Key,
         read: impl FnOnce(&[u8]) -> T,
     ) -> Result<Option<T>> {
-        if self.snapshot.may_be_loose(key) == Some(false) {
-            return Ok(None);
+        if let Some(filter) = self.snapshot.loose_filter() {
+            if !filter.may_have(key) {
+                return Ok(None);
+            }
+            // Between scattered keys a cursor has only deleted ones to step over.
+            if filter.count_around(key) < CROWDED_KEYS {
+                return Ok(self.snapshot.read_key(key)?.map(|value| read(&value)));
+            }
         }
         if self.move_up_to(key) {
             let cursor = self.cursor.as_ref().expect("it has been placed");

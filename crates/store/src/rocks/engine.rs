@@ -99,6 +99,8 @@ pub(crate) struct Engine {
     pub(crate) segment_folder: Arc<SegmentFolder>,
     /// As the database lists them now. They change only under the commit lock.
     layers: Mutex<Arc<Layers>>,
+    /// When the last change with a layer came.
+    pub(crate) last_layer_at: Mutex<Option<Instant>>,
     /// Locked throughout a step of a rewrite, and before the commit lock.
     pub(crate) passes: Mutex<Passes>,
     pub(crate) parking: Parking,
@@ -230,6 +232,7 @@ impl Engine {
             pages,
             segment_folder,
             layers: Mutex::new(Arc::new(layers)),
+            last_layer_at: Mutex::default(),
             passes: Mutex::default(),
             parking: Parking::default(),
             backlog: Backlog::default(),

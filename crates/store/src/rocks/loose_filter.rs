@@ -105,6 +105,13 @@ impl LooseFilter {
         let is_set = |(word, bit): &(&AtomicU64, u64)| word.load(Relaxed) & bit != 0;
         Neighbours::of(key).is_none_or(|it| self.words(it).iter().all(is_set))
     }
+
+    /// About how many of the 64 rows around `key` RocksDB has.
+    pub(crate) fn count_around(&self, key: &[u8]) -> u32 {
+        let counts = Neighbours::of(key).map(|it| self.words(it));
+        let counts = counts.map(|words| words.map(|(word, _)| word.load(Relaxed).count_ones()));
+        counts.map_or(u64::BITS, |[one, other]| one.min(other))
+    }
 }
 
 /// Makes the filters, and keeps the current one up to date.

@@ -1,5 +1,7 @@
 //! Keeping the rows in few layers. The node has this done in the background, and it waits while peers' backlogs are merged.
 
+use std::time::Duration;
+
 use siding_disk::Result;
 
 use crate::moves::borders::MovedHeads;
@@ -27,35 +29,39 @@ impl Store {
     /// Takes one step of folding loose rows into segments or of rewriting those, which writes about one segment at most.
     /// No snapshot can tell that it has run, except by its speed.
     pub fn pack_rows(&self) -> Result<Packed> {
+        self.pack_rows_after(Duration::ZERO)
+    }
+
+    /// The same, but a few layers are left as they are until none has come for this `lull`, since more may follow.
+    pub fn pack_rows_after(&self, lull: Duration) -> Result<Packed> {
         let engine = &self.shared.engine;
         if engine.health.is_damaged() {
             return Ok(Packed::Nothing);
         }
-        let is_busy = self.shared.large_merges.is_locked() || engine.is_compaction_deferred();
+        let is_merging = self.shared.large_merges.is_locked() || engine.is_compaction_deferred();
+        let is_busy =
+            is_merging || (engine.last_layer_at.lock()).is_some_and(|it| it.elapsed() < lull);
         let is_crowded = engine.layers().layers().len() > BUSY_LAYERS;
         if is_crowded && self.rewrite_if_due(is_busy)? {
             return Ok(Packed::Step);
         }
-        if let Some(table) = self.table_due_for_folding() {
-            // A step must not wait for compaction, since a merge may come and wait for the step.
-            if !is_busy && engine.has_room_for_files()? {
-                self.fold_step(table)?;
-                return Ok(Packed::Step);
-            }
+        let table = self.table_due_for_folding();
+        // A fold must not wait for compaction, since a merge may come and wait for the fold.
+        if let Some(table) = table
+            && !is_merging
+            && engine.has_room_for_files()?
+        {
+            self.fold_step(table)?;
+            return Ok(Packed::Step);
+        }
+        if !is_busy && self.rewrite_if_due(false)? {
+            return Ok(Packed::Step);
+        }
+        let pass = engine.passes.lock().due(&engine.layers(), false);
+        if table.is_some() || pass.is_some() {
             return Ok(Packed::PutOff);
         }
-        Ok(if is_busy {
-            let is_due = engine.passes.lock().due(&engine.layers(), false).is_some();
-            if is_due {
-                Packed::PutOff
-            } else {
-                Packed::Nothing
-            }
-        } else if self.rewrite_if_due(false)? {
-            Packed::Step
-        } else {
-            Packed::Nothing
-        })
+        Ok(Packed::Nothing)
     }
 
     /// Puts all the rows that there are now into one layer, which has none that was overwritten or deleted.

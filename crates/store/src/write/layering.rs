@@ -9,6 +9,7 @@
 //!    never matters which of two layers that were prepared side by side ranks higher.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use siding_crdt::TableId;
 use siding_disk::{Error, Result, share_out};
@@ -179,6 +180,7 @@ impl NewLayer {
         let written = engine.swap_segments(&self.swap(), write);
         if !self.changed.is_empty() {
             engine.pages.note_ranges(self.changed.iter());
+            *engine.last_layer_at.lock() = Some(Instant::now());
         }
         written
     }
