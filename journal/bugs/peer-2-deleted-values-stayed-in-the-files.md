@@ -4,7 +4,8 @@
 
 **Cause.** Compaction by tiers leaves the oldest file alone until as much again has been written. The rewriting of segments has the same rule, with a quarter.
 
-**Fix.** A *purge* folds the loose rows, rewrites all layers as one, and compacts all of RocksDB. The daily scrub starts one if the last is five days old, and `VACUUM FULL` starts one at once.
+**Fix.** A *purge* folds the loose rows, rewrites all layers as one, and compacts all of RocksDB. `VACUUM FULL` starts one at once. The node looks each hour, from an hour after its start, whether the last is five days old.
+That one gives way between its steps to merges of backlogs.
 Three more places had the value. The watermark has copies of the last two writes, so a purge makes two of its own. The newest snapshot still saw keys that had been removed without a
 new one. And the cuts keep replaced cells for 14 days, so `VACUUM FULL` forgets them.
 

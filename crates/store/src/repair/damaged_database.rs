@@ -32,6 +32,7 @@ use crate::rocks::file_list::{Edit, ListedFile, table_name};
 use crate::rocks::log_files::{
     is_list_damaged, logs, read_around_bad_sectors, sound_end, sound_writes,
 };
+use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
 use crate::rocks::table_file::{Change, Gap, Kind, TableFile};
 use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list, last_copy};
@@ -245,10 +246,10 @@ impl DamagedDatabase {
         }
         self.logged.sort_by(|one, next| one.key.cmp(&next.key));
 
-        let (mut added_up, mut stated) = (0, 0);
+        let (mut added_up, mut stated, mut stated_at) = (0, 0, 0);
         self.scan_changes(keys::WRITES_STATED[0], |changes| {
             if changes[0].key == keys::WRITES_STATED {
-                stated = count(&changes[0]);
+                (stated, stated_at) = (count(&changes[0]), changes[0].sequence);
             } else {
                 added_up = changes.iter().map(count).fold(0, u64::saturating_add);
             }
@@ -263,15 +264,34 @@ impl DamagedDatabase {
             .filter(|it| it.key == keys::WRITES_STATED);
         let numbers = Vec::from_iter(numbers.map(count));
         let has_hole = numbers.windows(2).any(|pair| pair[0] + 1 != pair[1]);
-        // If a table has lost the counts, then only the logs' own numbers can tell.
         let has_counts =
             !self.is_in_gap(keys::WRITES_ADDED_UP) && !self.is_in_gap(keys::WRITES_STATED);
-        let ends_early = stated < Level::read(rows).writes && (has_counts || !numbers.is_empty());
+        // A table may have lost the last count. A start that fails turns the log into a table too, so it is the age that tells.
+        let may_hide_last =
+            |(gap, newest): &(Gap, u64)| gap.contains(keys::WRITES_STATED) && *newest >= stated_at;
+        let is_last_known = !numbers.is_empty() || !self.gaps.iter().any(may_hide_last);
+        let ends_early = stated < Level::read(rows).writes
+            && (is_last_known || self.lacks_a_noted_head(rows)?);
         if has_hole || ends_early || (has_counts && added_up < stated) || stated == 0 {
             self.gaps.push((Gap::everything(), u64::MAX));
             self.intact_before = self.intact_before.min(self.first_change_not_logged());
         }
         Ok(())
+    }
+
+    /// Whether the note of heads has a lane further on than can be read, or is lost too.
+    fn lacks_a_noted_head(&self, rows: &Path) -> Result<bool> {
+        let mut readable = BTreeMap::new();
+        self.scan(keys::HEAD, |key, value| {
+            if let (Ok(lane), Ok((_, head))) = (head_key(key), decode_head(value)) {
+                readable.insert(lane, head.position);
+            }
+            Ok(())
+        })?;
+        let Some(noted) = OwnHeads::read(rows) else {
+            return Ok(true);
+        };
+        Ok((noted.iter()).any(|it| it.position > readable.get(&it.lane).copied().unwrap_or(0)))
     }
 
     /// Adds the watermark's copy of the last write as the newest changes, if it has this number. Tells whether it did.

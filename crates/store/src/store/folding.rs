@@ -80,17 +80,21 @@ impl Store {
         Ok(())
     }
 
-    /// Folds every loose row that can be.
-    pub(super) fn fold_all(&self) -> Result<()> {
+    /// Folds every loose row that can be, for as long as it `may_go_on`. Tells whether it has finished.
+    pub(super) fn fold_all_while(&self, may_go_on: &dyn Fn() -> bool) -> Result<bool> {
         let mut start = Some(keys::table(keys::DOCUMENT, TableId::FIRST_USER).to_vec());
         let end = [keys::DOCUMENT + 1];
         while let Some(key) = start
             && self.has_loose_rows(&key, &end, 0)?
         {
+            self.check_open()?;
+            if !may_go_on() {
+                return Ok(false);
+            }
             self.make_room_for_layer();
             start = self.fold(&key, &end)?;
         }
-        Ok(())
+        Ok(true)
     }
 
     fn has_loose_rows(&self, start: &[u8], end: &[u8], more_than: usize) -> Result<bool> {

@@ -9,7 +9,7 @@ use crate::keys::{self, Sink};
 use crate::rocks::engine::Writes;
 use crate::store::Store;
 
-/// The node asks once a day, and a purge must come within a week.
+/// A purge must come within a week, and a tablet may be off or busy when it is due.
 const INTERVAL_MICROS: u64 = 5 * 24 * 3600 * 1_000_000;
 
 impl Store {
@@ -18,31 +18,36 @@ impl Store {
     pub fn purge(&self) -> Result<()> {
         self.begin_generation_if(|cutter| cutter.generation.is_some())?;
         self.remove_forgotten_cuts()?;
-        self.rewrite_files()
+        self.rewrite_files(&|| true)
     }
 
-    /// The same every few days, but that the cuts stay.
+    /// The same every few days, but that the cuts stay. It gives way to peers' backlogs, and the next call then begins again.
+    /// Only its last step, the compaction, cannot be broken off.
     pub fn purge_if_due(&self) -> Result<()> {
         let last = (self.snapshot()).read(keys::PURGED_AT, |it| Reader(it).u64())?;
         let now = (self.options().clock)();
-        if last
-            .flatten()
-            .is_some_and(|it| it.abs_diff(now) < INTERVAL_MICROS)
-        {
+        let Some(last) = last.flatten() else {
+            // The files of a new or upgraded store have only just been written.
+            return self.write_setting(keys::PURGED_AT, &now.to_be_bytes());
+        };
+        let is_quiet = || !self.is_merging_backlogs();
+        if last.abs_diff(now) < INTERVAL_MICROS || self.is_damaged() || !is_quiet() {
             return Ok(());
         }
-        self.rewrite_files()
+        self.rewrite_files(&is_quiet)
     }
 
-    fn rewrite_files(&self) -> Result<()> {
-        let engine = &self.shared.engine;
+    fn rewrite_files(&self, may_go_on: &dyn Fn() -> bool) -> Result<()> {
+        let (engine, began) = (&self.shared.engine, (self.options().clock)());
+        engine.check_room_to_compact_all()?;
         // A compaction that ran into damage would stop all writes.
         self.read_through()?;
         if self.is_damaged() {
             return Err(Error::damaged("a file of the database"));
         }
-        let began = (self.options().clock)();
-        self.rewrite_rows()?;
+        if !(self.rewrite_rows_while(may_go_on)? && may_go_on()) {
+            return Ok(());
+        }
         // The watermark has copies of the last two writes.
         for _ in 0..2 {
             self.write_setting(keys::FLEET, &self.fleet().0)?;

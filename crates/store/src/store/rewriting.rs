@@ -31,7 +31,7 @@ impl Store {
         if engine.health.is_damaged() {
             return Ok(Packed::Nothing);
         }
-        let is_busy = self.shared.large_merges.is_locked() || engine.is_compaction_deferred();
+        let is_busy = self.is_merging_backlogs();
         let is_crowded = engine.layers().layers().len() > BUSY_LAYERS;
         if is_crowded && self.rewrite_if_due(is_busy)? {
             return Ok(Packed::Step);
@@ -58,19 +58,34 @@ impl Store {
         })
     }
 
+    pub(super) fn is_merging_backlogs(&self) -> bool {
+        self.shared.large_merges.is_locked() || self.shared.engine.is_compaction_deferred()
+    }
+
     /// Puts all the rows that there are now into one layer, which has none that was overwritten or deleted.
     pub fn rewrite_rows(&self) -> Result<()> {
+        self.rewrite_rows_while(&|| true).map(drop)
+    }
+
+    /// The same, but it asks before each step whether it `may_go_on`. Tells whether it has finished.
+    pub(super) fn rewrite_rows_while(&self, may_go_on: &dyn Fn() -> bool) -> Result<bool> {
         let engine = &self.shared.engine;
-        self.fold_all()?;
+        if !self.fold_all_while(may_go_on)? {
+            return Ok(false);
+        }
         let mut passes = engine.passes.lock();
         if let Some(pass) = pass_over(engine.layers().layers()) {
             // It takes in all that have begun.
             *passes = Passes::default();
             while self.rewrite_step(&pass)? {
                 self.check_open()?;
+                if !may_go_on() {
+                    passes.note(pass, false);
+                    return Ok(false);
+                }
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Bounds the number of layers, however fast they come. No turn or lock may be held.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 
 use rand::prelude::*;
 use siding_store::*;
@@ -15,6 +16,7 @@ use crate::node::*;
 use crate::random_work::{Contents, collect_all, commit_at_random, settle};
 
 const SMALL_ROWS: usize = 4;
+const DAY: i64 = 24 * 3600 * 1_000_000;
 
 fn rows_of(node: &Node) -> PathBuf {
     node.store.folder().join("rows")
@@ -424,8 +426,35 @@ fn is_on_disk(node: &Node, value: &[u8]) -> bool {
 }
 
 #[test]
+fn a_purge_that_is_due_gives_way_to_a_backlog() {
+    let (node, peer) = (Node::depot(), Node::depot());
+    let keys = peer.insert(Location::GLOBAL, 10_000);
+    node.pull(&peer);
+    peer.set(&keys, LEFT, 1);
+    node.pull(&peer);
+    let (node, rows) = (node.restart(), |node: &Node| segments(&rows_of(node)));
+    let layers = rows(&node);
+    node.store.purge_if_due().unwrap();
+    assert_eq!(rows(&node), layers, "the first call only notes the time");
+
+    node.skew.store(6 * DAY, Ordering::Relaxed);
+    let hits = node
+        .breakpoint
+        .set(peer.insert(Location::GLOBAL, 10_000)[0]);
+    std::thread::scope(|threads| {
+        threads.spawn(|| node.pull(&peer));
+        let _stopped = hits.recv().unwrap();
+        node.store.purge_if_due().unwrap();
+        assert_eq!(rows(&node), layers);
+    });
+    let node = node.restart();
+    node.skew.store(6 * DAY, Ordering::Relaxed);
+    node.store.purge_if_due().unwrap();
+    assert_eq!(rows(&node).len(), 1);
+}
+
+#[test]
 fn collected_rows_and_dropped_scopes_leave_the_files_at_a_purge_and_within_a_week() {
-    const DAY: i64 = 24 * 3600 * 1_000_000;
     for (count, is_asked_for) in [(1, true), (10_000, true), (10_000, false)] {
         let mut node = Node::depot().restart_with(|options| options.history_days = 0);
         node.store.purge_if_due().unwrap();
@@ -455,8 +484,7 @@ fn collected_rows_and_dropped_scopes_leave_the_files_at_a_purge_and_within_a_wee
         if is_asked_for {
             node.store.purge().unwrap();
         } else {
-            node.skew
-                .store(6 * DAY, std::sync::atomic::Ordering::Relaxed);
+            node.skew.store(6 * DAY, Ordering::Relaxed);
             node.store.trim_cuts().unwrap();
             node.store.purge_if_due().unwrap();
         }
