@@ -29,6 +29,7 @@ mod page_cache;
 pub(crate) mod probe;
 pub(crate) mod reader;
 pub(crate) mod rewrite;
+mod row_filter;
 pub(crate) mod salvage;
 mod search;
 #[cfg(test)]

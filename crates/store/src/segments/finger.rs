@@ -1,4 +1,4 @@
-//! Finding the groups that all layers have in one window, which look-ups and scans both do.
+//! Finding the groups that all layers have in one window, as a scan does for each in turn.
 //!
 //! A *finger* goes forwards through the indexes of one layer, and knows how far away its next group is at least. So while
 //! windows ascend, a layer that has nothing in one costs a comparison.
@@ -32,9 +32,9 @@ impl Source {
 #[derive(Default)]
 pub(super) struct Fingers {
     fingers: Vec<Finger>,
-    /// The window that was gathered last, and its groups, those of the highest layer first.
-    window: Option<Window>,
-    /// They lack the rows that have been trimmed off.
+    are_placed: bool,
+    /// The groups of the window that was gathered last, those of the highest layer first. They lack the rows that have been
+    /// trimmed off.
     pub(super) sources: SmallVec<[Source; 2]>,
 }
 
@@ -50,14 +50,11 @@ struct Finger {
 }
 
 impl Fingers {
-    /// Makes [`Self::sources`] the groups in `window`.
+    /// Makes [`Self::sources`] the groups in `window`, which must come after the last.
     #[inline]
     pub(super) fn gather(&mut self, layers: &Layers, window: Window) -> Result<()> {
-        if self.window == Some(window) {
-            return Ok(());
-        }
-        // After an error this stays empty, so the fingers start afresh.
-        if self.window.take().is_none_or(|last| window < last) {
+        // After an error they start afresh.
+        if !std::mem::take(&mut self.are_placed) {
             self.fingers
                 .resize_with(layers.layers().len(), Finger::default);
             for finger in &mut self.fingers {
@@ -71,7 +68,7 @@ impl Fingers {
                 finger.gather(layers, layer, window, &mut self.sources)?;
             }
         }
-        self.window = Some(window);
+        self.are_placed = true;
         Ok(())
     }
 

@@ -217,15 +217,21 @@ impl Page {
     /// The first place from `start` on whose window is not before this one.
     #[inline]
     pub(super) fn seek(&self, start: usize, window: Window) -> usize {
-        /// Ascending look-ups mostly find it within so many places.
-        const NEAR: usize = 8;
-        let (rest, is_before) = (&self.entries[start..], |it: &Compact| {
-            self.window_of(it) < window
-        });
-        if rest.get(NEAR).is_some_and(is_before) {
-            return start + rest.partition_point(is_before);
+        const STRIDE: usize = 8;
+        let is_before = |it: &&Compact| self.window_of(it) < window;
+        let rest = &self.entries[start..];
+        if !rest.first().as_ref().is_some_and(is_before) {
+            return start;
         }
-        start + rest.iter().take_while(|it| is_before(it)).count()
+        // Unlike those of a binary search, these reads do not wait for one another.
+        let passed = STRIDE
+            * rest
+                .iter()
+                .skip(STRIDE - 1)
+                .step_by(STRIDE)
+                .filter(is_before)
+                .count();
+        start + passed + rest[passed..].iter().take_while(is_before).count()
     }
 }
 

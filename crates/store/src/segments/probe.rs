@@ -7,38 +7,20 @@ use crate::packs::MARKER;
 use crate::packs::format::StoredRow;
 use crate::segments::Key;
 use crate::segments::fetcher::Fetchers;
-use crate::segments::finger::{Fingers, Source};
+use crate::segments::finger::Source;
 use crate::segments::group::Group;
 use crate::segments::list::Layers;
 use crate::segments::window::{Ending, Window, row_of};
 
-/// It remembers what it read last, so rows that ascend or lie together cost least. Give it the same [`Layers`] every time.
+/// It remembers what it read last, so rows that lie together cost least. Give it the same [`Layers`] every time.
 #[derive(Default)]
 pub(crate) struct Probe {
-    fingers: Fingers,
     fetchers: Fetchers,
     /// The last pack that was read, and the last other group, each with its layer, segment and offset.
     groups: [Option<([u32; 3], Box<Group>)>; 2],
 }
 
 impl Probe {
-    #[inline]
-    fn locate(&mut self, layers: &Layers, row: RowKey) -> Result<Option<Source>> {
-        self.fingers.gather(layers, Window::of(row))?;
-        let (mut sources, ending) = (self.fingers.sources.iter(), Ending::of(row));
-        Ok(sources.find(|it| it.entry.members.has(ending)).copied())
-    }
-
-    /// Whether the layers have a record of the row that no marker hides. It reads only indexes.
-    pub(crate) fn has_visible(&mut self, layers: &Layers, row: RowKey) -> Result<bool> {
-        let source = self.locate(layers, row)?;
-        Ok(source.is_some_and(|it| !it.has_markers()))
-    }
-
-    pub(crate) fn has_record_or_marker(&mut self, layers: &Layers, row: RowKey) -> Result<bool> {
-        Ok(self.locate(layers, row)?.is_some())
-    }
-
     /// The row, unless the layers have nothing of it or a marker.
     #[inline]
     pub(crate) fn visible(
@@ -46,7 +28,7 @@ impl Probe {
         layers: &Layers,
         row: RowKey,
     ) -> Result<Option<StoredRow<'_>>> {
-        let source = self.locate(layers, row)?;
+        let source = layers.locate(row)?;
         let Some(source) = source.filter(|it| !it.has_markers()) else {
             return Ok(None);
         };
@@ -74,10 +56,38 @@ impl Probe {
 }
 
 impl Layers {
+    /// The group with the newest record or marker of a row, if there is one.
+    #[inline]
+    fn locate(&self, row: RowKey) -> Result<Option<Source>> {
+        let (window, ending) = (Window::of(row), Ending::of(row));
+        for (layer, segments) in self.layers().iter().enumerate().rev() {
+            let number = segments.partition_point(|it| row_of(&it.listing.last) < row);
+            let segment = segments
+                .get(number)
+                .filter(|it| row_of(&it.listing.first) <= row);
+            if let Some(segment) = segment
+                && let Some(entry) = segment.reader.find(window, ending, layer > 0)?
+            {
+                let (layer, segment) = (layer as u32, number as u32);
+                return Ok(Some(Source {
+                    layer,
+                    segment,
+                    entry,
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether they have a record of the row that no marker hides. It reads only indexes.
+    pub(crate) fn has_visible(&self, row: RowKey) -> Result<bool> {
+        Ok(self.locate(row)?.is_some_and(|it| !it.has_markers()))
+    }
+
     /// Calls `read` with the newest record or marker of a row, if there is one.
     pub(crate) fn get<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
         let (mut probe, row) = (Probe::default(), row_of(key));
-        let Some(source) = probe.locate(self, row)? else {
+        let Some(source) = self.locate(row)? else {
             return Ok(None);
         };
         if source.has_markers() {
@@ -90,7 +100,7 @@ impl Layers {
 
     /// False only if they are sure not to show the row, so that it needs no marker.
     pub(crate) fn may_have(&self, key: &Key) -> bool {
-        let has = Probe::default().has_visible(self, row_of(key));
+        let has = self.has_visible(row_of(key));
         has.unwrap_or(true)
     }
 }

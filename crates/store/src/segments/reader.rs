@@ -15,9 +15,12 @@ use siding_disk::Result;
 use crate::segments::fetcher::Fetcher;
 use crate::segments::file::SegmentFile;
 use crate::segments::frame::Extent;
+use crate::segments::group::Entry;
 use crate::segments::index::{Footer, Page, PageSummary};
 use crate::segments::list::Listing;
 use crate::segments::page_cache::{CachedPage, PageSlots};
+use crate::segments::row_filter::RowFilter;
+use crate::segments::window::{Ending, Window};
 
 const VERIFIED_AT_ONCE_BYTES: u64 = 256 << 10;
 
@@ -26,6 +29,7 @@ pub(crate) struct SegmentReader {
     length: u64,
     seal: u32,
     index: OnceLock<(Vec<PageSummary>, PageSlots)>,
+    filter: RowFilter,
 }
 
 impl SegmentReader {
@@ -36,6 +40,7 @@ impl SegmentReader {
             length: listing.bytes,
             seal: listing.seal,
             index: OnceLock::new(),
+            filter: RowFilter::default(),
         })
     }
 
@@ -58,6 +63,34 @@ impl SegmentReader {
             }
         }
         Ok(())
+    }
+
+    /// The group that has this row, if there is one. Say whether it `has_layers_below`, in which the row may be instead.
+    #[inline]
+    pub(super) fn find(
+        &self,
+        window: Window,
+        row: Ending,
+        has_layers_below: bool,
+    ) -> Result<Option<Entry>> {
+        if !self.filter.may_have(window, row) {
+            return Ok(None);
+        }
+        let summaries = self.summaries()?;
+        let number = summaries.partition_point(|it| it.last < window);
+        let mut found = None;
+        if summaries.get(number).is_some_and(|it| it.first <= window) {
+            let page = self.page(number)?;
+            let entries = (page.seek(0, window)..page.len()).map(|place| page.entry(place));
+            found = entries
+                .take_while(|it| it.window == window)
+                .find(|it| it.members.has(row));
+        }
+        if found.is_none() && has_layers_below {
+            let read = |summary: &PageSummary| read_page(&self.file, summary);
+            self.filter.note_vain_search(summaries, read);
+        }
+        Ok(found)
     }
 
     #[inline]

@@ -23,7 +23,6 @@ use crate::packs::{MARKER, Window};
 use crate::segments::Key;
 use crate::segments::file::SegmentFolder;
 use crate::segments::list::{Layers, Segment, Swap};
-use crate::segments::probe::Probe;
 use crate::segments::window::key_of;
 use crate::segments::writer::{PartWriter, SegmentBuilder};
 
@@ -194,7 +193,6 @@ impl Step {
     ) -> Result<Vec<u8>> {
         let mut rows = inputs.cursor(&[keys::DOCUMENT], limit);
         let (mut output, mut window) = (Output::new(folder, self.base_rank)?, None);
-        let mut beneath = Probe::default();
         while let Some(row) = rows.peek()? {
             let key = &key_of(row);
             let last_window = std::mem::replace(&mut window, Window::of_row(key));
@@ -210,7 +208,7 @@ impl Step {
                 continue;
             }
             let (_, record) = rows.advance()?.expect("a row was peeked at");
-            if record != MARKER || beneath.has_visible(&self.below, row)? {
+            if record != MARKER || self.below.has_visible(row)? {
                 output.part.add(key, record)?;
             }
         }
