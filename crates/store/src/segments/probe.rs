@@ -79,6 +79,11 @@ impl Layers {
         Ok(None)
     }
 
+    /// It reads only indexes.
+    pub(crate) fn has_record_or_marker(&self, row: RowKey) -> Result<bool> {
+        Ok(self.locate(row)?.is_some())
+    }
+
     /// Whether they have a record of the row that no marker hides. It reads only indexes.
     pub(crate) fn has_visible(&self, row: RowKey) -> Result<bool> {
         Ok(self.locate(row)?.is_some_and(|it| !it.has_markers()))
