@@ -144,7 +144,8 @@ fn bytes_needed(folder: &Folder, format: Format) -> u64 {
         // Nothing is shared with the new database, and both rows and derived keys are sorted on the way.
         3 * room_for(&folder.rows()).used
     } else {
-        room_for(&folder.rows()).used
+        // The segments can be larger than their packs, which were always compressed. Then derived keys are sorted.
+        2 * room_for(&folder.rows()).used
     };
     // The copy of the WAL is turned into a table.
     2 * copied + sorted + SLACK_BYTES
