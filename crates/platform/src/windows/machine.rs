@@ -1,7 +1,8 @@
 //! Facts about the machine.
 
 use windows_sys::Win32::System::SystemInformation::{
-    ComputerNameDnsHostname, GetComputerNameExW, GlobalMemoryStatusEx, MEMORYSTATUSEX,
+    ComputerNameDnsHostname, GetComputerNameExW, GetTickCount64, GlobalMemoryStatusEx,
+    MEMORYSTATUSEX,
 };
 
 use super::checked;
@@ -23,6 +24,12 @@ pub fn host_name() -> String {
 /// Windows documents none, so every crash counts as a power cut.
 pub fn boot_id() -> Option<u128> {
     None
+}
+
+#[inline]
+pub fn rough_milliseconds() -> u64 {
+    // SAFETY: it has no arguments, and cannot fail.
+    unsafe { GetTickCount64() }
 }
 
 /// It is of no use without a [`boot_id`].

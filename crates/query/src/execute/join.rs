@@ -65,7 +65,7 @@ pub struct NestedLoop<'p> {
 impl<'p> NestedLoop<'p> {
     pub fn new([left, mut right]: [Input<'p>; 2], join: &'p Join, memory: &Memory) -> Self {
         assert!(
-            !matches!(join.kind, JoinKind::Right | JoinKind::Full),
+            !join.kind.yields_leftovers(),
             "a loop cannot remember its right rows"
         );
         if join.is_repeatable {
@@ -311,7 +311,19 @@ impl<'p> HashJoin<'p> {
     }
 
     fn keeps_right(&self) -> bool {
-        matches!(self.join.kind, JoinKind::Right | JoinKind::Full)
+        self.join.kind.yields_leftovers()
+    }
+
+    /// Whether the table is empty, and the join therefore too.
+    #[inline]
+    fn has_no_rows(&self) -> bool {
+        self.table
+            .as_ref()
+            .is_some_and(|it| it.following.is_empty())
+            && !matches!(
+                self.join.kind,
+                JoinKind::Left | JoinKind::Full | JoinKind::Anti
+            )
     }
 
     fn build(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
@@ -401,8 +413,7 @@ impl<'p> HashJoin<'p> {
         let Some(table) = self.table.as_ref().filter(|_| has_row) else {
             return Ok(false);
         };
-        if table.following.is_empty() && matches!(self.join.kind, JoinKind::Inner | JoinKind::Semi)
-        {
+        if self.has_no_rows() {
             return Ok(false);
         }
         evaluate_into(
@@ -434,12 +445,22 @@ impl<'p> HashJoin<'p> {
             if self.candidate != NONE {
                 run.check_interrupt()?;
             }
+            let only_marks = self.join.kind.yields_only_leftovers();
+            if only_marks && self.matched[row] {
+                if self.join.conditions.is_empty() {
+                    // All the rows of one key were marked together.
+                    self.candidate = NONE;
+                }
+                continue;
+            }
             self.restore_row(table, row, frame)?;
             if all_hold(&self.join.conditions, frame, run)? {
                 if let Some(matched) = self.matched.get_mut(row) {
                     *matched = true;
                 }
-                return Ok(true);
+                if !only_marks {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)
@@ -468,9 +489,9 @@ impl<'p> Operator<'p> for HashJoin<'p> {
                 return Ok(true);
             }
         }
-        let Some(row) =
-            (self.leftover.unwrap_or(0)..self.matched.len()).find(|row| !self.matched[*row])
-        else {
+        let wants_matched = self.join.kind == JoinKind::RightSemi;
+        let mut rest = self.leftover.unwrap_or(0)..self.matched.len();
+        let Some(row) = rest.find(|row| self.matched[*row] == wants_matched) else {
             return Ok(false);
         };
         self.leftover = Some(row + 1);
@@ -490,7 +511,7 @@ impl<'p> Operator<'p> for HashJoin<'p> {
         tables: &mut Tables,
         run: &Run<'_, 'p>,
         frame: &mut [Value],
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let key = std::ptr::from_ref(self.join).addr();
         if self.table.is_none() && !tables.contains_key(&key) {
             self.build(run, frame)?;
@@ -499,6 +520,6 @@ impl<'p> Operator<'p> for HashJoin<'p> {
             Some(table) => _ = tables.insert(key, Arc::clone(table)),
             None => self.table = tables.get(&key).cloned(),
         }
-        Ok(())
+        Ok(!self.has_no_rows())
     }
 }
