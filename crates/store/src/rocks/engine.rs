@@ -99,7 +99,7 @@ pub(crate) struct Engine {
     pub(crate) segment_folder: Arc<SegmentFolder>,
     /// As the database lists them now. They change only under the commit lock.
     layers: Mutex<Arc<Layers>>,
-    /// When the last change with a layer came.
+    /// When the last layer came that was no fold.
     pub(crate) last_layer_at: Mutex<Option<Instant>>,
     /// Locked throughout a step of a rewrite, and before the commit lock.
     pub(crate) passes: Mutex<Passes>,
@@ -732,6 +732,11 @@ impl Writes {
         }
     }
 
+    /// Keeps the cache from hearing of the keys so far, which change nothing that it shows.
+    pub(crate) fn spare_pages(&mut self) {
+        self.changed = ChangedKeys::default();
+    }
+
     /// Deletes `key` even if that brings a row of a segment to light.
     pub(crate) fn delete_key(&mut self, key: &[u8]) {
         self.changed.add(key);
@@ -858,6 +863,13 @@ pub(crate) struct WrittenFile {
     changed: ChangedRanges,
     loose: LooseWrites,
     filtered: LooseChanges,
+}
+
+impl WrittenFile {
+    /// As [`Writes::spare_pages`].
+    pub(crate) fn spare_pages(&mut self) {
+        self.changed = ChangedRanges::default();
+    }
 }
 
 /// One that is still being written.

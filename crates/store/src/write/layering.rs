@@ -168,6 +168,11 @@ impl NewLayer {
         windows.flatten().map(|window| window.table())
     }
 
+    /// For a layer that changes no row.
+    pub(crate) fn spare_pages(&mut self) {
+        self.changed.clear();
+    }
+
     pub(crate) fn swap(&self) -> Swap {
         Swap {
             added: self.rows.segments().cloned().collect(),
