@@ -49,10 +49,14 @@ class Calendar:
     def running(self):
         return [node for node in self.f.nodes if node.proc and node.proc.poll() is None]
 
-    def pass_days(self, days):
+    def set_ahead(self, days):
+        """A running node sees it within a second."""
         self.ahead += days * 86400
         self.file.with_suffix(".new").write_text(f"+{self.ahead}\n")
         os.replace(self.file.with_suffix(".new"), self.file)
+
+    def pass_days(self, days):
+        self.set_ahead(days)
         then = self.now() - datetime.timedelta(hours=1)
         for node in self.running():
             self.f.require(until(lambda node=node: node.one("SELECT now()") > then, 30, 0.05), f"set-up: the clock of {node.name} stands")
