@@ -286,12 +286,10 @@ def rules_that_cannot_be_kept_are_refused(f):
         f.expect((got := office.state(f"SELECT siding.set_retention({call})")) == state, f"refused: {call} gives {got}")
     office.run(RULES)
     f.expect(office.state("ALTER TABLE visits DROP at") == "2BP01", "refused: the time column was dropped")
-    office.run(["CREATE TABLE tags (region int, name text, at date, UNIQUE (region, name))", "SELECT siding.set_scope_column('tags', 'region')",
-                "CREATE TABLE many (region int, at date)", "SELECT siding.set_scope_column('many', 'region')", "INSERT INTO many SELECT 4 FROM generate_series(0, 20000)"])
+    office.run(["CREATE TABLE tags (region int, name text, at date, UNIQUE (region, name))", "SELECT siding.set_scope_column('tags', 'region')"])
     both = ["SELECT siding.set_retention('tags', '1 day', 'at')", "SELECT siding.set_duplicates('tags_region_name_key', 'set_aside')"]
     f.expect(office.state("; ".join(both)) and office.state("; ".join(reversed(both))) == "0A000", "refused: duplicates that age are set aside")
     tablet = f.add("tablet", [office], (3,))
-    f.expect(office.state("SELECT siding.set_retention('many', '1 day', 'at')") == "0A000", "refused: many earlier rows")
     f.expect(tablet.state("SELECT siding.unset_retention('visits')") == "42501", "refused: on a tablet")
 
 

@@ -27,9 +27,14 @@ SCHEMA = [f"CREATE TABLE assets (id int PRIMARY KEY, region int NOT NULL, {OWN})
           "CREATE TABLE pongs (id int PRIMARY KEY, region int NOT NULL, at timestamptz)",
           *(f"SELECT siding.set_scope_column('{table}', 'region')" for table in ("assets", "visits", "defects", "pings", "pongs")),
           "SELECT siding.set_scope_parent('readings', 'visit')", "SELECT siding.set_scope_parent('exams', 'asset')",
-          "SELECT siding.set_scope_parent('samples', 'visit')", f"SELECT siding.set_retention('defects', '{KEEP.days} days', 'at', 'is_open')",
-          "SELECT siding.set_priority('defects', 'urgent')", "SELECT siding.set_merge('visits', 'total', 'sum')", "SELECT siding.set_attachment('visits', 'photo')",
-          *(f"SELECT siding.set_retention('{table}', '{KEEP.days} days', 'at')" for table in ("visits", "exams", "samples", "pings"))]
+          "SELECT siding.set_scope_parent('samples', 'visit')",
+          "SELECT siding.set_priority('defects', 'urgent')", "SELECT siding.set_merge('visits', 'total', 'sum')", "SELECT siding.set_attachment('visits', 'photo')"]
+RULES = [f"SELECT siding.set_retention('defects', '{KEEP.days} days', 'at', 'is_open')",
+         *(f"SELECT siding.set_retention('{table}', '{KEEP.days} days', 'at')" for table in ("visits", "exams", "samples", "pings"))]
+# Rows of a region that only the head office holds. They make the tables too large for their first rule to move any row.
+PADDING = ["INSERT INTO assets (id, region) VALUES (-1, 9)", "INSERT INTO visits (id, region, total) VALUES (-1, 9, 0)",
+           *(f"INSERT INTO {table} SELECT -n, {values} FROM generate_series(1, 20001) n"
+             for table, values in [("exams", "-1"), ("samples", "-1"), ("defects", "9, -1"), ("pings", "9")])]
 PARENTS = {"readings": ("visits", "visit"), "exams": ("assets", "asset"), "samples": ("visits", "visit")}
 # Each transaction writes a ping in a period, and a pong in its region.
 TORN = f"SELECT id FROM pings FULL JOIN pongs USING (id) WHERE pongs.at IS NULL OR (pings.at IS NULL AND pongs.at > now() - interval '{KEEP.days} days')"
@@ -60,10 +65,10 @@ class Model:
 
 
 class Run:
-    def __init__(self, f):
+    def __init__(self, f, statements):
         self.f, self.random, self.model, self.clock = f, random.Random(f.opts.seed), Model(), Calendar(f)
         self.keys, self.torn, self.is_over = iter(range(100, 10**9)), [], False
-        self.office = office = self.clock.office(*SCHEMA)
+        self.office = office = self.clock.office(*SCHEMA, *statements)
         self.depots_drop = f.opts.seed % 2 == 1
         self.depots_drop and office.rows("SELECT siding.set_depot_retention('1 week')")
         self.east = east = self.clock.add("east", [office], (3, 4), is_depot=True)
@@ -88,7 +93,7 @@ class Run:
         """One transaction of any kind. A refusal is right only if its row, as this node has it, is old."""
         draw, key, region = self.random.random(), next(self.keys), self.random.choice(WRITERS[node.name])
         table = self.random.choice(list(self.model.tables))
-        shown = [key for key, in conn.execute(f"SELECT id FROM {table} ORDER BY id") if key in self.model.tables[table]]
+        shown = [key for key, in conn.execute(f"SELECT id FROM {table} WHERE id >= 0 ORDER BY id") if key in self.model.tables[table]]
         row = self.model.tables[table][self.random.choice(shown)] if shown else None
         is_own = row and self.model.authors[row["id"]] == node.name and table in ("visits", "exams")
         try:
@@ -143,7 +148,7 @@ class Run:
             for table, rows in self.model.tables.items():
                 is_keeper = node in (self.office, self.east)
                 columns = "*" if table != "visits" or is_keeper else f"id, region, at, total, {OWN.replace(' int', '')}"
-                cursor = conn.execute(f"SELECT {columns} FROM {table}")
+                cursor = conn.execute(f"SELECT {columns} FROM {table} WHERE id >= 0")
                 shown = {values[0]: dict(zip((it.name for it in cursor.description), values)) for values in cursor}
                 faults += [("wrong", table, row) for key, row in shown.items() if key not in rows or any(rows[key].get(c) != v for c, v in row.items())]
                 for key, row in rows.items():
@@ -173,7 +178,7 @@ class Run:
             office.rows(f"ALTER TABLE {table} ADD added_{key} int")
         elif draw < 0.3:
             office.rows(f"ALTER TABLE {table} ALTER by_near TYPE bigint")
-        elif draw < 0.6 and office.rows(f"UPDATE {table} SET by_office = -{key} WHERE id % 3 = 0"):
+        elif draw < 0.6 and office.rows(f"UPDATE {table} SET by_office = -{key} WHERE id % 3 = 0 AND id >= 0"):
             office.rows(f"SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE history::text LIKE '%-{key}%'")
 
     def week(self, away):
@@ -225,9 +230,8 @@ class Run:
         self.check(self.f.nodes)
 
 
-@case("held")
-def ageing_loses_and_tears_nothing_among_faults(f):
-    run = Run(f)
+def weeks_among_faults(f, weeks_without_rules):
+    run = Run(f, PADDING if weeks_without_rules else RULES)
     back_up(f, run.office)
     watchers = [threading.Thread(target=run.watch, args=(node,), daemon=True) for node in [run.east, *run.tablets]]
     for watcher in watchers:
@@ -236,10 +240,13 @@ def ageing_loses_and_tears_nothing_among_faults(f):
         away = dict.fromkeys(run.tablets, 0)
         for week in range(1, int(os.environ.get("AGEING_WEEKS", 10)) + 1):
             run.week(away)
+            if week == weeks_without_rules:
+                run.office.run(RULES)
             if week % 10 == 0:
                 run.reunite()
         run.reunite()
-        for days in 16 * 7, 14:
+        # Earlier rows leave a sync later, and what they have kept leaves after them.
+        for days in (16 * 7, 14, 16 * 7, 14) if weeks_without_rules else (16 * 7, 14):
             run.clock.pass_days(days)
             run.reunite()
         run.check(f.nodes, is_aged=True)
@@ -249,3 +256,13 @@ def ageing_loses_and_tears_nothing_among_faults(f):
     for node in f.nodes:
         listed = answer(node, "SELECT kind, table_name FROM siding.conflicts WHERE table_name <> 'exams' OR kind = 'foreign_key'")
         f.expect(not listed and not node.rows("SELECT * FROM siding.check()"), f"sound: {node.name} lists {listed[:3]}")
+
+
+@case("held")
+def ageing_loses_and_tears_nothing_among_faults(f):
+    weeks_among_faults(f, weeks_without_rules=0)
+
+
+@case("held")
+def nor_does_it_if_the_rules_come_late_to_large_tables(f):
+    weeks_among_faults(f, weeks_without_rules=3)

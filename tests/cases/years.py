@@ -52,20 +52,26 @@ def sizes(name: str, node: Node) -> Figures:
 
 
 class Years:
-    def __init__(self, f: Rig, rows: int, days: int) -> None:
-        """A crew adds so many `rows` in a week, on so many `days`."""
+    def __init__(self, f: Rig, rows: int, days: int, earlier_rows: int) -> None:
+        """A crew adds so many `rows` in a week, on so many `days`. With `earlier_rows`, it has those and its tablets before any rule."""
         self.f, self.clock, self.rows, self.days, self.pool = f, Calendar(f), rows, days, ThreadPoolExecutor(4)
         self.office = office = self.clock.office()
         url = f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{office.port}/siding"
-        lab(office.binary, "load", url, "--regions", len(REGIONS), "--rows", 2 * rows, "--seed", f.opts.seed)
+        lab(office.binary, "load", url, "--regions", len(REGIONS), "--rows", earlier_rows or 2 * rows, "--seed", f.opts.seed)
         self.model = Model(office, self.clock.now())
         self.work = Work(self.model, f.opts.seed)
         office.run(["SELECT siding.set_merge('stock_levels', 'on_hand', 'sum')", "SELECT siding.set_depot_retention('10 weeks')"])
-        for table, (column, unless) in RULES.items():
-            office.rows(f"SELECT siding.set_retention('{table}', '{KEEP.days} days', '{column}'{', %s' if unless else ''})", unless and [unless])
+        if not earlier_rows:
+            self.set_rules()
         self.depot = self.clock.add("depot", [office], REGIONS, is_depot=True)
         self.tablets = [self.enrol(f"{kind}-{region}", region) for kind in ("veteran", "rover") for region in REGIONS]
         self.lost: dict[int, str] = {}
+        if earlier_rows:
+            self.set_rules()
+
+    def set_rules(self) -> None:
+        for table, (column, unless) in RULES.items():
+            self.office.rows(f"SELECT siding.set_retention('{table}', '{KEEP.days} days', '{column}'{', %s' if unless else ''})", unless and [unless])
 
     def enrol(self, name: str, region: str) -> Node:
         tablet = self.clock.add(name, [self.depot], (region,))
@@ -157,8 +163,8 @@ class Years:
         return figures | {"depot: rows": counts[0], "tablet: rows": counts[1]}
 
 
-def run(f: Rig, weeks: int, rows: int, days: int, record: Path | None = None) -> list[Figures]:
-    years, figures = Years(f, rows, days), []
+def run(f: Rig, weeks: int, rows: int, days: int, earlier_rows: int = 0, record: Path | None = None) -> list[Figures]:
+    years, figures = Years(f, rows, days, earlier_rows), []
     for week in range(1, weeks + 1):
         figures.append(years.week(week, week == weeks))
         if record:
@@ -185,6 +191,7 @@ def main() -> int:
     parser.add_argument("--weeks", type=int, default=260)
     parser.add_argument("--rows", type=int, default=1000, help="how many a crew adds in a week")
     parser.add_argument("--days", type=int, default=5, choices=range(1, 8), help="the working days of a week; each one's restart waits 1.5 s for peers")
+    parser.add_argument("--earlier-rows", type=int, default=0, help="how many each tablet has before the first rule; by default the rules come first")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--record", type=Path, help="a file to which each week's figures are added, as a line of JSON")
     parser.add_argument("--dir", default=tempfile.gettempdir(), help="where the nodes' folders go")
@@ -192,7 +199,7 @@ def main() -> int:
     opts = parser.parse_args()
     opts.bin, opts.scale, opts.size, opts.tablet_cache_mb = str(Path(opts.bin).resolve()), 0, 0, "128"
     with Rig(opts, verdict := fleet.Report()) as f:
-        report(run(f, opts.weeks, opts.rows, opts.days, opts.record))
+        report(run(f, opts.weeks, opts.rows, opts.days, opts.earlier_rows, opts.record))
         f.sound()
     return bool(verdict.failed)
 

@@ -2,6 +2,8 @@
 //!
 //! Nothing is stored but the calendar, so a crash, a restore or another head office costs only time.
 
+mod earlier_rows;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -25,6 +27,7 @@ pub(crate) struct Ageing {
     /// Held throughout a pass.
     turn: Mutex<()>,
     waits: Mutex<Waits>,
+    unsafe_heads: Mutex<earlier_rows::UnsafeHeads>,
 }
 
 /// The regions whose next step was not safe at the last pass.
@@ -47,8 +50,8 @@ pub(crate) struct Outlook<'a> {
     tablets: BTreeMap<ScopeId, Vec<NodeId>>,
     /// The tablets that have yet to hand some region over, each with all that it has held and with its regions now.
     reassigned: Vec<(NodeId, ScopeSet, ScopeSet)>,
-    /// The regions that regional depots hold.
-    depots: BTreeSet<ScopeId>,
+    /// Those of both kinds, with their regions.
+    depots: Vec<(NodeId, ScopeSet)>,
 }
 
 impl Engine {
@@ -82,6 +85,11 @@ impl Engine {
         self.database.carry_by_new_rules()?;
         if let Some(outlook) = Outlook::of(self)? {
             outlook.take_steps(is_cancelled)?;
+        }
+        if self.database.schema_owner()? == Some(self.database.store().node())
+            && let Some(outlook) = Outlook::of(self)?
+        {
+            outlook.age_earlier_rows(is_cancelled)?;
         }
         Ok(())
     }
@@ -124,6 +132,11 @@ impl Engine {
                 }
             }
             waits.extend(outlook.wait_of_depots(&progress, progress.dropped.plus(1))?);
+            if let Some((week, wait)) = outlook.wait_of_earlier_rows(region)?
+                && (week < Week::of(outlook.now) || wait == UNSAFE_ON_DEPOTS)
+            {
+                waits.insert(wait);
+            }
             for wait in waits {
                 regions.entry(wait).or_default().push(name);
             }
@@ -162,10 +175,8 @@ impl<'a> Outlook<'a> {
             directory.census().names.clone(),
             directory.tablets_by_region(),
         );
-        let mut depots = BTreeSet::new();
-        for depot in directory.census().regional_depots() {
-            depots.extend(depot.scopes().names().map(|it| ScopeId::named(it)));
-        }
+        let census = directory.census();
+        let depots = Vec::from_iter(census.depots.iter().map(|it| (it.node, it.scopes().holdings())));
         Ok(Some(Self {
             engine,
             stored,
@@ -267,7 +278,8 @@ impl<'a> Outlook<'a> {
 
     /// The last period that regional depots have held for long enough.
     fn due_on_depots(&self, progress: &Progress) -> Week {
-        let is_held = progress.region.is_some_and(|it| self.depots.contains(&it));
+        let mut regional = self.depots.iter().filter(|it| it.1 != ScopeSet::Everything);
+        let is_held = (progress.region).is_some_and(|region| regional.any(|it| it.1.contains(region)));
         let due = self.calendar.due_on_depots(self.now).min(progress.cut_off);
         if is_held { due } else { Week(0) }
     }

@@ -4,6 +4,7 @@ mod carrying;
 pub(crate) mod checker;
 pub(crate) mod connection;
 mod earlier_releases;
+pub(crate) mod earlier_rows;
 pub(crate) mod locks;
 mod merged_migrations;
 pub(crate) mod moving;

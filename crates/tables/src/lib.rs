@@ -38,6 +38,7 @@ pub use conflicts::{
 };
 pub use database::Database;
 pub use database::connection::Connection;
+pub use database::earlier_rows::AgeingRegion;
 pub use database::locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
 pub use database::moving::ClosedTable;
 pub use database::transaction::{

@@ -183,7 +183,7 @@ fn age_now(call: &Call) -> Result<Value> {
     void(runner.check_interrupt())
 }
 
-/// The rows of `siding.periods`: one for each period that has been written, and that this node shows.
+/// The rows of `siding.periods`: one for each period that has been written, and that this node shows, and one for each region's closed earlier rows.
 pub(super) fn open(
     runner: &Runner,
     snapshot: &Snapshot,
@@ -216,7 +216,12 @@ pub(super) fn open(
             Some(named.find(|it| it.0.shares_region_with(scope))?.1.clone())
         });
         let region = region.unwrap_or_else(|| format!("#{:012x}", scope.0 >> 16));
-        periods.push((region, week, scope, state, waiting_for));
+        periods.push((region, week, Some(scope), state, waiting_for));
+    }
+    for (&scope, name) in &outlook.regions {
+        if let Some((week, wait)) = outlook.wait_of_earlier_rows(scope)? {
+            periods.push((name.clone(), week, None, "closed", Some(wait)));
+        }
     }
     periods.sort_unstable();
     let wants_counts = COUNTS.iter().any(|it| read.wanted.contains(it));
@@ -225,18 +230,17 @@ pub(super) fn open(
         let Some((region, week, scope, state, waiting_for)) = periods.next() else {
             return Ok(None);
         };
-        let [rows, carried] = if wants_counts {
-            count_rows(&snapshot, &stored, scope)?
-        } else {
-            [0; 2]
+        let [rows, carried] = match scope.filter(|_| wants_counts) {
+            Some(period) => count_rows(&snapshot, &stored, period)?.map(count),
+            None => [Value::Null, Value::Null],
         };
         let leaves_on = timestamp_from_unix_micros(week.start() * 1_000_000) / (DAY * 1_000_000);
         Ok(Some(vec![
             region.into(),
             Value::Date(leaves_on as i32),
             state.into(),
-            count(rows),
-            count(carried),
+            rows,
+            carried,
             waiting_for.into(),
         ]))
     }))

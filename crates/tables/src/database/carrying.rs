@@ -21,6 +21,7 @@ use siding_values::{Expr, NoSession, Result, SqlState};
 
 use super::Database;
 use crate::conflicts::verify::children_of;
+use crate::derive::earlier_rows::{Call, call_for, calls};
 use crate::derive::note::Note;
 use crate::errors::{from_members, from_store};
 use crate::read::locator::key_in;
@@ -29,7 +30,7 @@ use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::identity::stable_hash;
 use crate::schema::catalog::{Oid, Table};
 use crate::schema::keys::Link;
-use crate::schema::layout::{Decoder, LazyRow, RowBuffers, evaluate};
+use crate::schema::layout::{Decoder, evaluate};
 use crate::schema::retention;
 use crate::schema::scopes::{self, DEPTH_MAX};
 
@@ -37,6 +38,7 @@ use crate::schema::scopes::{self, DEPTH_MAX};
 const REVIEWED: &[u8] = b"ageing/reviewed";
 /// How many rows' referrers are looked for together.
 const CANDIDATES_AT_ONCE: usize = 200_000;
+const LEADERS_AT_ONCE: usize = 1024;
 /// When a row leaves that is in no period.
 const NEVER: Week = Week(u16::MAX);
 
@@ -49,11 +51,7 @@ impl Database {
             return Ok(false);
         };
         carrier.cut_off = cut_off.unwrap_or_default();
-        let tables = snapshot
-            .catalog()
-            .tables()
-            .filter(|it| carrier.may_keep_rows_of(it));
-        let tables = BTreeSet::from_iter(tables.map(|it| TableId(it.oid)));
+        let tables = carrier.tables_to_judge();
         for &period in periods.iter().filter(|_| !tables.is_empty()) {
             let mut candidates = BTreeSet::new();
             for item in snapshot.stored.item_keys(period, Dot::MIN..=Dot::MAX) {
@@ -108,7 +106,7 @@ impl Database {
         store.commit(draft).map(drop).map_err(from_store)
     }
 
-    fn background_snapshot(&self) -> Snapshot {
+    pub(super) fn background_snapshot(&self) -> Snapshot {
         let (interrupt, interpreter) = (self.checker.interrupt(), self.checker.interpreter());
         Snapshot::committed(self.store().snapshot(), interrupt, interpreter)
     }
@@ -167,6 +165,27 @@ pub(super) fn carry_noted(store: &Store, snapshot: &Snapshot, pages: &[NotePage]
     carrier.commit(store).map(drop)
 }
 
+/// Carries the rows of `call` that must stay.
+pub(super) fn carry_listed(store: &Store, snapshot: &Snapshot, call: &Call) -> Result<()> {
+    let Some(mut carrier) = Carrier::new(store, snapshot)? else {
+        return Ok(());
+    };
+    carrier.judge_listed(call)?;
+    carrier.commit(store).map(drop)
+}
+
+/// The leaders that would have to be carried if `call` were made.
+pub(super) fn needed_among(store: &Store, snapshot: &Snapshot, call: Call) -> Result<BTreeSet<RowKey>> {
+    let call = Arc::new(call);
+    let Some(mut carrier) = Carrier::new(store, snapshot)? else {
+        return Ok(call.leaders(&snapshot.stored)?.collect());
+    };
+    carrier.calls.push(Arc::clone(&call));
+    carrier.judge_listed(&call)?;
+    carrier.keep_families()?;
+    Ok(carrier.carried.into_keys().collect())
+}
+
 fn unless_of(table: &Table) -> Option<&str> {
     table.retention.as_ref()?.unless.as_deref()
 }
@@ -186,7 +205,7 @@ struct Carrier<'a> {
     carried: BTreeMap<RowKey, ScopeId>,
     /// The rows whose followers, and all that those refer to, are yet to be seen to.
     queue: Vec<RowKey>,
-    buffers: RowBuffers,
+    calls: Vec<Arc<Call>>,
 }
 
 impl<'a> Carrier<'a> {
@@ -215,15 +234,18 @@ impl<'a> Carrier<'a> {
             exceptions: HashMap::default(),
             carried: BTreeMap::new(),
             queue: Vec::new(),
-            buffers: RowBuffers::default(),
+            calls: calls(stored)?,
         }))
     }
 
-    /// Whether anything could keep a row of `table` beyond its period.
-    fn may_keep_rows_of(&self, table: &Table) -> bool {
-        unless_of(table).is_some()
-            || self.links.iter().any(|it| it.parent.oid == table.oid)
-            || self.has_ruled_children(table)
+    /// Those of which anything could keep a row beyond its period.
+    fn tables_to_judge(&self) -> BTreeSet<TableId> {
+        let tables = self.snapshot.catalog().tables().filter(|table| {
+            unless_of(table).is_some()
+                || self.links.iter().any(|it| it.parent.oid == table.oid)
+                || self.has_ruled_children(table)
+        });
+        tables.map(|it| TableId(it.oid)).collect()
     }
 
     fn has_ruled_children(&self, table: &Table) -> bool {
@@ -258,16 +280,44 @@ impl<'a> Carrier<'a> {
         }))
     }
 
-    /// When a row is to leave, if that is soon or has been.
-    fn leaving_week(&self, row: &Document) -> Result<Option<Week>> {
-        let week = row.scope().map(|it| self.weeks_of(it)).transpose()?;
-        Ok(week.map(|it| it.0).filter(|it| *it <= self.last_leaving))
+    /// The same for a row, which may be an earlier one that a call lists.
+    fn weeks_of_row(&self, key: RowKey, row: &Document) -> Result<(Week, Week)> {
+        let (week, cut_off) = self.weeks_of(row.scope().unwrap_or(ScopeId::GLOBAL))?;
+        if let Some((call, leader)) = call_for(&self.calls, &self.snapshot.stored, (key, row))?
+            && let Some((table, its_row)) = self.read(leader)?
+            // A late write may have made it young again.
+            && retention::due_of(table, leader.row, &its_row).is_some_and(|it| it <= call.terms.week)
+        {
+            return Ok((call.terms.week, cut_off));
+        }
+        Ok((week, cut_off))
     }
 
-    fn due(&mut self, table: &Table, key: RowKey, row: &Document) -> Option<Week> {
-        let (rule, position) = table.retention_rule()?;
-        let mut row = LazyRow::new(table, key.row, row, &mut self.buffers);
-        rule.due(&row.with(&[position])[position])
+    /// When a row is to leave, if that is soon or has been.
+    fn leaving_week(&self, key: RowKey, row: &Document) -> Result<Option<Week>> {
+        let (week, _) = self.weeks_of_row(key, row)?;
+        Ok(Some(week).filter(|it| *it <= self.last_leaving))
+    }
+
+    /// Keeps those of the rows of `call` that must not leave.
+    fn judge_listed(&mut self, call: &Call) -> Result<()> {
+        let (stored, catalog) = (&self.snapshot.stored, self.snapshot.catalog());
+        let tables = self.tables_to_judge();
+        let mut leaders = call.leaders(stored)?.peekable();
+        let mut candidates = BTreeSet::new();
+        while leaders.peek().is_some() && !tables.is_empty() {
+            let mut generation = Vec::from_iter(leaders.by_ref().take(LEADERS_AT_ONCE));
+            for _ in 0..DEPTH_MAX {
+                candidates.extend(generation.iter().filter(|it| tables.contains(&it.table)));
+                generation = stored.children(&generation).map_err(from_store)?;
+                generation.retain(|key| catalog.table(key.table.0).is_some_and(|it| it.retention.is_none()));
+                generation.sort_unstable();
+            }
+            if candidates.len() >= CANDIDATES_AT_ONCE {
+                self.judge(std::mem::take(&mut candidates))?;
+            }
+        }
+        self.judge(candidates)
     }
 
     /// Keeps those of `candidates` that are leaving and must not.
@@ -277,7 +327,7 @@ impl<'a> Carrier<'a> {
             let Some((table, row)) = self.read(key)? else {
                 continue;
             };
-            if self.leaving_week(&row)?.is_none() {
+            if self.leaving_week(key, &row)?.is_none() {
                 continue;
             }
             self.keep_if_excepted(table, key, &row)?;
@@ -322,7 +372,7 @@ impl<'a> Carrier<'a> {
         let Some(sql) = unless_of(table) else {
             return Ok(());
         };
-        if self.leaving_week(row)?.is_none() {
+        if self.leaving_week(key, row)?.is_none() {
             return Ok(());
         }
         if !self.exceptions.contains_key(&table.oid) {
@@ -358,15 +408,12 @@ impl<'a> Carrier<'a> {
         key: RowKey,
         row: &Document,
     ) -> Result<()> {
-        let Some(scope) = row
-            .scope()
-            .filter(|it| ![ScopeId::DEPOTS, ScopeId::LOCAL].contains(it))
-        else {
+        if row.scope().is_none_or(|it| [ScopeId::DEPOTS, ScopeId::LOCAL].contains(&it)) {
             return Ok(());
-        };
-        let (week, cut_off) = self.weeks_of(scope)?;
+        }
+        let (week, cut_off) = self.weeks_of_row(key, row)?;
         // One whose time is too far ahead for any period is in its parent's.
-        let week = week.max(self.due(table, key, row).unwrap_or_default());
+        let week = week.max(retention::due_of(table, key.row, row).unwrap_or_default());
         self.keep_parents((table, key, row), (week, cut_off))
     }
 
@@ -384,7 +431,7 @@ impl<'a> Carrier<'a> {
             && let Some(parent) = row.location().and_then(|it| it.parent)
             && let Some((_, its_row)) = self.read(parent)?
         {
-            parents.extend(self.leaving_week(&its_row)?.map(|it| (parent, it)));
+            parents.extend(self.leaving_week(parent, &its_row)?.map(|it| (parent, it)));
         }
         for link in self.links.iter().filter(|it| it.child.oid == table.oid) {
             if let Some(parent_key) = key_in(link, key.row, row)? {
@@ -406,7 +453,7 @@ impl<'a> Carrier<'a> {
         for parent in self.snapshot.parents(link, key)? {
             let key = link.parent.key(parent);
             if let Some((_, row)) = self.read(key)? {
-                leaving.extend(self.leaving_week(&row)?.map(|week| (key, week)));
+                leaving.extend(self.leaving_week(key, &row)?.map(|week| (key, week)));
             }
         }
         Ok(leaving)
@@ -421,7 +468,7 @@ impl<'a> Carrier<'a> {
             };
             let Some(location) = row
                 .location()
-                .filter(|_| matches!(self.leaving_week(&row), Ok(Some(_))))
+                .filter(|_| matches!(self.leaving_week(key, &row), Ok(Some(_))))
             else {
                 break;
             };
@@ -484,21 +531,26 @@ impl<'a> Carrier<'a> {
     /// Whether a child with a rule of its own has no period for its time, and so must be taken to its parent's, which leaves in
     /// `week`. The store does not do that within a region.
     fn waits_for_parent(
-        &mut self,
+        &self,
         table: &Table,
         key: RowKey,
         row: &Document,
         week: Week,
     ) -> Result<bool> {
-        let (own, _) = self.weeks_of(row.scope().unwrap_or(ScopeId::GLOBAL))?;
-        Ok(own < week && self.due(table, key, row).is_none_or(|due| due > own))
+        let (own, _) = self.weeks_of_row(key, row)?;
+        Ok(own < week && retention::due_of(table, key.row, row).is_none_or(|due| due > own))
+    }
+
+    fn keep_families(&mut self) -> Result<()> {
+        while let Some(leader) = self.queue.pop() {
+            self.keep_family(leader)?;
+        }
+        Ok(())
     }
 
     /// Tells whether any row was carried. They go in one transaction, so that none comes back without those that it refers to.
     fn commit(mut self, store: &Store) -> Result<bool> {
-        while let Some(leader) = self.queue.pop() {
-            self.keep_family(leader)?;
-        }
+        self.keep_families()?;
         if self.carried.is_empty() {
             return Ok(false);
         }

@@ -22,6 +22,7 @@ pub(crate) use self::roll_call::RollCall;
 use self::safeguard::Writes;
 use super::Database;
 use crate::derive::closing::{closed_rows, may_have_closed_rows, tables_with_closed_rows};
+use crate::derive::earlier_rows::CALLS;
 use crate::schema::catalog::Oid;
 
 /// How long `siding.rules` waits for other depots to say what they have.
@@ -86,5 +87,5 @@ impl Database {
 
 /// Whether [`Database::tend_closed_rows`] may find anything to do. It reads nothing from disk.
 pub(crate) fn may_need_tending(stored: &Snapshot) -> bool {
-    may_have_closed_rows(stored) || stored.row_count(roll_call::PROBES) > 0
+    may_have_closed_rows(stored) || [roll_call::PROBES, CALLS].iter().any(|it| stored.row_count(*it) > 0)
 }

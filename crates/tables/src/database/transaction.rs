@@ -21,6 +21,7 @@ mod departed_rows;
 mod dismiss_updates;
 pub(crate) mod doubts;
 mod dumped_children;
+mod earlier_rows;
 mod load;
 mod local_tables;
 mod locking;

@@ -37,7 +37,7 @@ use crate::errors::from_store;
 use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table, stored};
 use crate::schema::keys::{self, Span};
 use crate::schema::layout::{LazyRow, RowBuffers};
-use crate::schema::scopes;
+use crate::schema::{retention, scopes};
 
 /// What the entries of closed rows start with. No index has this OID.
 const PREFIX: [u8; 4] = 7_u32.to_be_bytes();
@@ -55,6 +55,7 @@ pub(crate) struct Signs {
     pub has_earlier_releases: AtomicBool,
     /// When each table last had a row [noted](Self::note_replaced) for a rescue.
     replaced_at: Mutex<BTreeMap<TableId, Instant>>,
+    pub calls: super::earlier_rows::KnownCalls,
     pub overtaken: super::overtaken::OvertakenTables,
     pub private_rows: super::private_rows::PrivateRows,
 }
@@ -100,7 +101,7 @@ impl Signs {
         // A release that comes with the merge is from a depot that has seen to its rows, and may have deleted some since.
         let is_collected = self.has_earlier_releases.load(Ordering::Relaxed)
             && new.cell(ColumnId::DELETED).is_none()
-            && table_if_closed(catalog, key, old).is_some();
+            && (table_if_closed(catalog, key, old).is_some() || ages(catalog, key));
         let tag = match new.successor(key) {
             Some(_) => REPLACED,
             None if is_collected => COLLECTED,
@@ -131,6 +132,11 @@ impl Signs {
             out.delete(&entry());
         }
     }
+}
+
+/// Whether the row may be an [earlier](super::earlier_rows) one.
+fn ages(catalog: &Catalog, key: RowKey) -> bool {
+    (catalog.table(key.table.0)).is_some_and(|it| retention::ages(catalog, it))
 }
 
 pub(crate) fn may_have_closed_rows(stored: &Snapshot) -> bool {

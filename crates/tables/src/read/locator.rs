@@ -15,6 +15,7 @@ use crate::errors::{concurrent, from_store, schema_moved};
 use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table};
 use crate::schema::keys::{Link, Reference};
 use crate::schema::layout::{CellSource, Decoder};
+use crate::schema::retention;
 use crate::schema::row_version::RowVersion;
 use crate::schema::scopes::{self, DEPTH_MAX, depots_location, held_location, parent_gone};
 
@@ -53,6 +54,7 @@ pub(crate) struct Locator<'a> {
     /// Where a dump had the restored rows whose keys do not say where they belong.
     pub dumped: HashMap<RowKey, Location>,
     pub placing: Placing,
+    has_many_rows: HashMap<Oid, bool>,
     decoder: Option<Decoder>,
     depth: usize,
 }
@@ -77,6 +79,7 @@ impl<'a> Locator<'a> {
             is_alone: false,
             dumped: HashMap::default(),
             placing: Placing::Write,
+            has_many_rows: HashMap::default(),
             decoder: None,
             depth: 0,
         }
@@ -133,6 +136,14 @@ impl<'a> Locator<'a> {
             return Ok(location);
         };
         let (periods, stored) = (&self.snapshot.reader.periods, &self.snapshot.stored);
+        if let Some(region) = seen.scope().filter(|it| it.shares_region_with(location.scope))
+            && !self.is_alone
+            && !periods.is_period(stored, region)?
+            && *(self.has_many_rows.entry(table.oid))
+                .or_insert_with(|| retention::has_many_rows(self.catalog, stored, table))
+        {
+            return Ok(Location { scope: region, ..location });
+        }
         if let Some(due) = rule.due(&Decoder::new(table, &[position]).row(id, row)?[position])
             && let Some(scope) =
                 periods.choose(stored, (location.scope, due), seen.scope(), self.placing)?

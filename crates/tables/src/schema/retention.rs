@@ -1,12 +1,14 @@
 //! A table's retention rule, and the week in which it has a row leave the tablets. `read/periods.rs` finds the period for that.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use siding_store::Week;
+use siding_store::{Document, RowId, Snapshot, TableId, Week};
 use siding_values::{Interval, Value, timestamp_from_unix_micros};
 
 use super::catalog::{Catalog, Oid, ScopeRule, Table};
 use super::keys::Link;
-use super::layout::LazyRow;
+use super::layout::{LazyRow, RowBuffers};
 use super::scopes;
 
 const DAY: i64 = 86_400;
@@ -105,6 +107,23 @@ pub(crate) fn may_be_in_wrong_period(row: &mut LazyRow) -> bool {
         return false;
     };
     scope.region_key().is_some() && rule.due(&row.with(&[position])[position]) != Some(scope.week())
+}
+
+/// The week in which a stored row is due by its table's own rule.
+pub(crate) fn due_of(table: &Table, id: RowId, row: &Document) -> Option<Week> {
+    let (rule, position) = table.retention_rule()?;
+    let mut buffers = RowBuffers::default();
+    rule.due(&LazyRow::new(table, id, row, &mut buffers).with(&[position])[position])
+}
+
+/// Whether `table` and its scope children have too many rows for those in a region itself to be moved to their periods. A move needs
+/// nobody's answer, but leaves the row's values on the tablets for good. They wait as [earlier rows](crate::derive::earlier_rows) instead.
+pub(crate) fn has_many_rows(catalog: &Catalog, stored: &Snapshot, table: &Table) -> bool {
+    const MOVED_ROWS_MAX: u64 = 20_000;
+    let follows = |it: &&Arc<Table>| scopes::lineage(catalog, it).any(|it| it.oid == table.oid);
+    let followers = catalog.tables().filter(follows);
+    let rows: u64 = followers.map(|it| stored.row_count(TableId(it.oid))).sum();
+    rows > MOVED_ROWS_MAX
 }
 
 /// Whether rows of `table` may be in periods, by its own rule or an ancestor's.

@@ -1,7 +1,7 @@
 //! The lasting record of where a move has taken each closed row.
 //!
 //! The signs in the old rows are collected, and a row that is gone then looks the same whether it moved or a client deleted it.
-//! So the move also lists the rows' ids in the global scope, for `rescue.rs` and `destinations.rs`. That takes a byte or two for each row, and no value.
+//! So the move also lists the rows' ids in the scope that they leave, for `rescue.rs` and `destinations.rs`. That takes a byte or two for each row, and no value.
 //!
 //! ```text
 //! | for each table, scope and series of ids: the differences between the rows' counters |     in postcard's encoding
@@ -26,14 +26,21 @@ type Counters = BTreeMap<(TableId, ScopeId, u128), Vec<u32>>;
 /// The rows that one commit moves, until they are written to its draft.
 pub(crate) struct Itinerary<'a> {
     store: &'a Store,
+    scope: ScopeId,
     counters: Counters,
     rows: usize,
 }
 
 impl<'a> Itinerary<'a> {
     pub(crate) fn new(store: &'a Store) -> Self {
+        Self::in_scope(store, ScopeId::GLOBAL)
+    }
+
+    /// For rows that leave `scope`. Only its holders then have the record.
+    pub(crate) fn in_scope(store: &'a Store, scope: ScopeId) -> Self {
         Self {
             store,
+            scope,
             counters: Counters::new(),
             rows: 0,
         }
@@ -64,9 +71,9 @@ impl<'a> Itinerary<'a> {
                 (*counter, previous) = (*counter - previous, *counter);
             }
         }
-        let key = RowKey::new(TABLE, self.store.new_row_id(TABLE, ScopeId::GLOBAL));
+        let key = RowKey::new(TABLE, self.store.new_row_id(TABLE, self.scope));
         let value = postcard::to_stdvec(&list).expect("numbers serialise");
-        let inserted = draft.insert(key, Location::GLOBAL, [(LIST, value)]);
+        let inserted = draft.insert(key, Location::of(self.scope), [(LIST, value)]);
         inserted.map_err(from_store)
     }
 }

@@ -8,6 +8,8 @@
 //! The tablet has usually collected those deletes by then, and only `itinerary.rs` tells them from a client's. Up to 0.4.0 a move
 //! left no such record. The depot puts each row of such a move where the rule says, if that scope's part was given up.
 //!
+//! The same goes for the [earlier rows](crate::derive::earlier_rows) of a region, and their successors in a period.
+//!
 //! The merge that takes a row away leaves its cells in a note, so no crash comes between the two.
 //!
 //! ```text
@@ -20,7 +22,7 @@ use std::sync::atomic::Ordering;
 
 use siding_members::{RELEASES, Roster};
 use siding_store::{
-    ColumnId, Document, Location, NodeId, RowKey, ScopeId, ScopeSet, Snapshot, Store, Successor,
+    Cell, ColumnId, Document, Location, NodeId, RowKey, ScopeId, ScopeSet, Snapshot, Store, Successor,
     Version, WriteSet, WriterId,
 };
 use siding_values::Result;
@@ -128,7 +130,7 @@ fn insert_collected(
     for_each_destination(snapshot, table, |key, former, by_rule| {
         let guess = by_rule
             .map(|it| it.scope)
-            .filter(|it| unrecorded.contains(it));
+            .filter(|it| unrecorded.contains(it) && former.scope() == Some(ScopeId::GLOBAL));
         let Some(scope) = destinations.get(&key).copied().unwrap_or(guess) else {
             return Ok(());
         };
@@ -203,7 +205,7 @@ pub(super) fn for_each_move(
     for record in itinerary::records(stored) {
         let record = record?;
         let writer = record.place.writer;
-        if writer != record.version.author || !is_of_full_depot(stored, writer)? {
+        if writer != record.version.author || !is_of_full_depot(stored, &record)? {
             continue;
         }
         recorders.insert(writer);
@@ -305,11 +307,11 @@ fn was_deleted_by_depot(stored: &Snapshot, key: RowKey) -> Result<bool> {
     let Some(sign) = row.cell(ColumnId::SUCCESSOR) else {
         return Ok(false);
     };
-    is_of_full_depot(stored, sign.place.writer)
+    is_of_full_depot(stored, sign)
 }
 
-fn is_of_full_depot(stored: &Snapshot, writer: WriterId) -> Result<bool> {
-    let head = stored.head(ScopeId::GLOBAL, writer);
+fn is_of_full_depot(stored: &Snapshot, cell: &Cell) -> Result<bool> {
+    let head = stored.head(cell.scope, cell.place.writer);
     let Some(head) = head.map_err(from_store)? else {
         return Ok(false);
     };

@@ -25,11 +25,12 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_members::Roster;
-use siding_store::{ColumnId, Document, Location, NodeId, RowId, RowKey, Snapshot, Store, TableId};
+use siding_store::{ColumnId, Document, Location, NodeId, RowId, RowKey, ScopeId, Snapshot, Store, TableId};
 use siding_values::Result;
 
 use crate::database::Database;
 use crate::derive::closing::{is_confined, rule_chain, rule_times, tables_with_closed_rows};
+use crate::derive::earlier_rows::{self, Call};
 use crate::errors::{from_members, from_store};
 use crate::interrupt::Interrupt;
 use crate::schema::catalog::Table;
@@ -104,10 +105,21 @@ impl RollCall {
                 due.extend(closure_of(&stored, table)?);
             }
         }
+        let calls = earlier_rows::calls(&stored)?;
+        let regions = regions_to_answer_in(&stored, store.node(), &calls)?;
+        if due.is_subset(&given) && regions.is_empty() {
+            return Ok(true);
+        }
+        let mut heard = due.clone();
+        heard.extend(calls.iter().map(|it| (stable_hash(&it.id) as u64).to_be_bytes()));
+        if !self.have_earlier_commits_ended(coming, &heard) {
+            return Ok(false);
+        }
+        for region in regions {
+            earlier_rows::answer(store, region, &calls)?;
+        }
         if due.is_subset(&given) {
             return Ok(true);
-        } else if !self.have_earlier_commits_ended(coming, &due) {
-            return Ok(false);
         }
         // A late insert may yet come for a table whose rows have moved, and then needs no second roll call.
         for table in catalog.tables().filter(|it| is_confined(catalog, it)) {
@@ -153,6 +165,24 @@ impl RollCall {
         write(store, PROBE_ROW, PROBE, &[])?;
         names(&store.snapshot(), &absent?)
     }
+}
+
+/// Those with a call for [earlier rows](earlier_rows) that `node`, which is this one, has yet to answer.
+fn regions_to_answer_in(
+    stored: &Snapshot,
+    node: NodeId,
+    calls: &[Arc<Call>],
+) -> Result<BTreeSet<ScopeId>> {
+    let mut regions = BTreeSet::new();
+    for call in calls {
+        regions.extend((!call.is_answered_by(stored, node)?).then_some(call.region));
+    }
+    if !regions.is_empty() {
+        // One that it is giving up waits for its hand-over instead.
+        let own = Roster::new(stored).local().map_err(from_members)?;
+        regions.retain(|region| own.as_ref().is_some_and(|it| it.holdings.contains(*region)));
+    }
+    Ok(regions)
 }
 
 /// Makes this node the caller, unless it is. The answers that any other was given then count for nothing.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use siding_store::{ScopeId, TableId};
+use siding_store::ScopeId;
 use siding_values::{Result, Value, error};
 
 use super::Transaction;
@@ -12,16 +12,12 @@ use crate::database::locks::{TableLock, Wait};
 use crate::errors::from_members;
 use crate::read::periods::Placing;
 use crate::schema::catalog::{Column, Definition, Oid, Table, TableDefinition, mentions_column};
-use crate::schema::retention::{Retention, may_be_kept};
+use crate::schema::retention::{Retention, ages, has_many_rows, may_be_kept};
 use crate::schema::row_version::RowVersion;
 use crate::schema::scopes::{self, lineage};
 
-/// In a fleet, the rows that a table has before its first rule are moved to their periods, and each leaves its values behind on
-/// the tablets for good.
-const EARLIER_ROWS_MAX: u64 = 20_000;
-
 impl Transaction {
-    /// Gives a table a rule. The commit takes the rows that it has to their periods.
+    /// Gives a table a rule. The commit takes the rows that it has to their periods, unless they are [many](has_many_rows).
     pub fn set_retention(&self, table: &Table, rule: Retention) -> Result<()> {
         if table
             .retention
@@ -34,8 +30,15 @@ impl Transaction {
             self.lock_table(follower.oid, TableLock::AccessExclusive, Wait::Block)?;
         }
         self.require_ageable(table)?;
+        let catalog = self.catalog();
+        // The commit would read all of its rows, and move none.
+        let has_only_earlier_rows = !ages(&catalog, table)
+            && has_many_rows(&catalog, &self.stored(), table)
+            && !is_alone(self.database().store())?;
         self.write_retention(table, rule)?;
-        self.state.lock().rescoping.aged.push(table.oid);
+        if !has_only_earlier_rows {
+            self.state.lock().rescoping.aged.push(table.oid);
+        }
         Ok(())
     }
 
@@ -48,7 +51,7 @@ impl Transaction {
 
     /// Fails if `table` cannot be given a rule.
     pub fn require_ageable(&self, table: &Table) -> Result<()> {
-        let (followers, stored) = (self.followers(table), self.stored());
+        let followers = self.followers(table);
         if let Some(hiding) = followers.iter().find(|it| it.set_aside.is_some()) {
             let error = error!(
                 FEATURE_NOT_SUPPORTED,
@@ -58,23 +61,6 @@ impl Transaction {
             return Err(
                 error.with_hint("A hidden row would show on the tablets once the other had left.")
             );
-        }
-        let rows: u64 = followers
-            .iter()
-            .map(|it| stored.row_count(TableId(it.oid)))
-            .sum();
-        if table.retention_rule().is_none()
-            && rows > EARLIER_ROWS_MAX
-            && !is_alone(self.database().store())?
-        {
-            let error = error!(
-                FEATURE_NOT_SUPPORTED,
-                "table \"{}\" and its scope children have more than {EARLIER_ROWS_MAX} rows, which cannot be made to age in a fleet",
-                table.name
-            );
-            return Err(error.with_hint(
-                "Set the rule when the table is created, or before any other node joins.",
-            ));
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ use siding_store::{
 use siding_values::Result;
 
 use super::copy_records::{CopyRecord, EarlierCopies};
+use super::earlier_rows::ListedRows;
 use super::merges::{LateWrites, LockedRows};
 use super::policies::PolicyWrites;
 use super::priority::UpdateInputs;
@@ -27,7 +28,7 @@ use crate::database::moving::itinerary::Itinerary;
 use crate::derive::flaws;
 use crate::derive::lost_updates::{Columns, repeats};
 use crate::derive::overtaken::Editors;
-use crate::derive::{catalog_of, refreshes};
+use crate::derive::{catalog_of, earlier_rows, refreshes};
 use crate::errors::from_store;
 use crate::read::heirs;
 use crate::read::locator::Locator;
@@ -384,10 +385,16 @@ impl Transaction {
             locator.placing = crate::read::periods::Placing::Sort;
         }
         locator.dumped = self.dumped_locations(catalog, &latest, rescoped)?;
+        let (calls, holds_schema) = (earlier_rows::calls(&latest.stored)?, self.holds_schema());
         let closed_rows = ClosedRows {
             catalog,
             latest: &latest,
-            holds_schema: self.holds_schema(),
+            holds_schema,
+            listed: (latest.stored.row_count(siding_members::CALENDAR) > 0).then_some(ListedRows {
+                latest: &latest,
+                calls: &calls,
+                holds_schema,
+            }),
         };
         let locked_rows = self.take_locked_rows(&latest.stored);
         locked_rows.add_to_basis(&mut draft)?;

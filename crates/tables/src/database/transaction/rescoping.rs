@@ -16,6 +16,7 @@ use siding_store::{
 use siding_values::{Error, Result, Value, error, timestamp_now};
 
 use super::Transaction;
+use super::earlier_rows::ListedRows;
 use super::replication::is_on_tablet;
 use super::rows::Change;
 use crate::database::Database;
@@ -600,6 +601,8 @@ pub(super) struct ClosedRows<'a> {
     pub latest: &'a Snapshot,
     /// Whether the transaction has the right to change the schema, and so comes before any move that is still to be.
     pub holds_schema: bool,
+    /// `None` in a fleet where nothing ages.
+    pub listed: Option<ListedRows<'a>>,
 }
 
 impl ClosedRows<'_> {
@@ -612,10 +615,13 @@ impl ClosedRows<'_> {
         {
             return Err(only_depots_change_null_scopes(table));
         }
-        Ok(())
+        self.listed.map_or(Ok(()), |it| it.allow_move(seen, location))
     }
 
     pub fn allow_write(self, key: RowKey, seen: &Document) -> Result<()> {
+        if let Some(listed) = self.listed {
+            listed.allow_write(key, seen)?;
+        }
         if !closing::may_have_closed_rows(&self.latest.stored) || seen.is_empty() {
             return Ok(());
         }

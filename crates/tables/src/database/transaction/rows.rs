@@ -610,6 +610,7 @@ impl Transaction {
 
     fn record(&self, change: Change, version: RowVersion) -> Result<()> {
         self.require_open(change, &version)?;
+        self.require_unlisted(change, &version)?;
         self.note_written_row(change);
         let catalog = self.catalog();
         let version = self.with_marks(&catalog, change, version)?;
