@@ -92,8 +92,8 @@ A revoked tablet can still do that when it joins again, so such a depot holds it
 
 ## Rows from before the rule
 
-In the study, ageing 86,000 such rows by moves sent a tablet 5.9 MB, and its first copy grew from 0.5 to 6.4 MB for good. Deleting and inserting them again left 0.1 MB. But that needs
-a roll call, a rescue after restores and the forwarding of late writes, which `derive/closing.rs` has only for the global scope. Until it has them for a region, a fleet moves up to 20,000 rows and refuses more.
+In the study, ageing 86,000 such rows by moves sent a tablet 5.9 MB, and its first copy grew from 0.5 to 6.4 MB for good. Deleting and inserting them again left 0.1 MB. So a fleet moves up to 20,000 rows, and
+[replaces](earlier-rows-and-retiring.md) more.
 
 ## The stalls that cross scopes
 

@@ -9,7 +9,7 @@ from steps_ageing import Calendar, states
 from steps_sync import back_up, comes_to, restore
 
 VISITS = 7000
-SCHEMA = ["CREATE TABLE visits (id int PRIMARY KEY, region int NOT NULL, at timestamptz, total int DEFAULT 0, note text, photo bytea)",
+SCHEMA = ["CREATE TABLE visits (id int PRIMARY KEY, region int NOT NULL, at timestamptz, total int NOT NULL DEFAULT 0, note text, photo bytea)",
           "CREATE TABLE readings (id int PRIMARY KEY, visit int NOT NULL REFERENCES visits ON DELETE CASCADE, note text)",
           "CREATE TABLE samples (id int PRIMARY KEY, visit int NOT NULL REFERENCES visits, at timestamptz)",
           "CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, visit int REFERENCES visits, at timestamptz, is_open bool)",
@@ -20,10 +20,13 @@ SCHEMA = ["CREATE TABLE visits (id int PRIMARY KEY, region int NOT NULL, at time
           f"INSERT INTO visits (id, region, at, note) SELECT n, 3, now() - interval '1 year', md5(n::text) FROM generate_series(1, {VISITS}) n",
           "INSERT INTO readings SELECT 2 * id + n, id, md5(id || ' ' || n) FROM visits, generate_series(0, 1) n",
           "INSERT INTO samples SELECT id, id, at FROM visits WHERE id <= 20",
-          "INSERT INTO defects SELECT id, 3, id, at, id = 1 FROM visits WHERE id <= 20"]
+          "INSERT INTO defects SELECT id, 3, id, at, id = 1 FROM visits WHERE id <= 20",
+          # A small table's rows would be moved at once.
+          "INSERT INTO visits (id, region) VALUES (0, 9)", "INSERT INTO samples SELECT -n, 0 FROM generate_series(1, 20000) n",
+          "INSERT INTO defects SELECT -n, 9 FROM generate_series(1, 20000) n"]
 RULES = ["SELECT siding.set_retention('visits', '21 days', 'at')", "SELECT siding.set_retention('samples', '21 days', 'at')",
          "SELECT siding.set_retention('defects', '21 days', 'at', 'is_open')"]
-DIGEST = "SELECT " + ", ".join(f"(SELECT count(*) || ' ' || md5(string_agg(t::text, '' ORDER BY id)) FROM {table} t)"
+DIGEST = "SELECT " + ", ".join(f"(SELECT count(*) || ' ' || md5(string_agg(t::text, '' ORDER BY id)) FROM {table} t WHERE id > 0)"
                                for table in ("visits", "readings", "samples", "defects"))
 SHOWN = "SELECT array_agg(id ORDER BY id), (SELECT count(*) FROM readings), (SELECT array_agg(id ORDER BY id) FROM defects) FROM visits"
 ONLY_OPEN_WORK = [("{1}", "2", "{1}")]
@@ -80,10 +83,10 @@ def earlier_rows_leave_with_their_values_once_every_tablet_has_answered(f):
 
     f.expect(("closed", "late") in states(office), f"status: {states(office)}")
     for sql in ("UPDATE visits SET note = '' WHERE id = 200", "UPDATE readings SET note = '' WHERE id = 400", "DELETE FROM readings WHERE id = 400",
-                "INSERT INTO readings VALUES (0, 200)", "UPDATE readings SET visit = 200 WHERE id = 2", "TRUNCATE readings"):
+                "INSERT INTO readings VALUES (20000, 200)", "UPDATE readings SET visit = 200 WHERE id = 2", "TRUNCATE readings"):
         f.expect((got := early.state(sql)) == "55000", f"closed: {sql} gives {got}")
     early.run(["UPDATE visits SET note = 'open' WHERE id = 1", "UPDATE readings SET note = 'open' WHERE id = 2"])
-    office.run(["UPDATE readings SET note = 'office' WHERE id = 402", "INSERT INTO readings VALUES (0, 201)"])
+    office.run(["UPDATE readings SET note = 'office' WHERE id = 402", "INSERT INTO readings VALUES (20001, 201)"])
     f.expect(early.one("SELECT count(*) FROM visits") == VISITS, "waits: rows have left before the last answer")
 
     late.heal()
@@ -91,6 +94,8 @@ def earlier_rows_leave_with_their_values_once_every_tablet_has_answered(f):
     f.sync()
     comes_to(f, "set-up", office, "SELECT length(photo) FROM visits WHERE id = 105", [("50000",)])
     whole = answer(office, DIGEST)
+    # The first carries what the late work needs, which the second backs up.
+    step(f, office, early, late)
     step(f, office, early, late)
     for tablet in early, late:
         comes_to(f, "aged", tablet, SHOWN, [("{1,2,103,104}", "8", "{1,2,104}")])
@@ -99,8 +104,8 @@ def earlier_rows_leave_with_their_values_once_every_tablet_has_answered(f):
     comes_to(f, "late", office, late_work, [("late", "3", "101", "0")], 0)
     f.expect(office.one("SELECT photo FROM visits WHERE id = 105") == photo, "late: the photograph differs")
     is_clean(f, office, early, late)
-    names = (f"after-{n}" for n in range(99))
-    f.expect(until(lambda: first_copy(f, clock, office, next(names)) < before / 5, 90, 3), f"small: a first copy had {before} bytes, and has not shrunk")
+    comes_to(f, "collected", office, "SELECT * FROM siding.collection WHERE tombstones > 100", [], 90)
+    f.expect((after := first_copy(f, clock, office, "after")) < before / 5, f"small: a first copy had {before} bytes, and has {after}")
 
     # The successors have their children, which come back and move with them.
     office.rows("UPDATE defects SET is_open = true WHERE id = 3")
@@ -128,8 +133,8 @@ def restore_before_the_replacement(f, is_collected):
         f.require(until(lambda: tablet.sync() and not tablet.one("SELECT sum(tombstones) FROM siding.collection"), 90, 1), "set-up: the deletes were not collected")
     tablet.rows("UPDATE visits SET total = total + 1")
     restore(f, office)
-    if not until(lambda: office.one("SELECT total FROM visits WHERE id = 1"), 5):
-        until(lambda: office.state("SELECT siding.release('tablet')") is None and office.one("SELECT total FROM visits WHERE id = 1"), 60, 1)
+    f.require(until(lambda: answer(office, "SELECT siding.release('tablet')") == [("t",)], 60, 0.5), "set-up: the deletes were not held back")
+    f.sync()
     f.expect(office.rows("UPDATE visits SET total = total - 1 WHERE id = 1 AND total = 1"), "delivered: the tablet's work has not come")
     comes_to(f, "kept", office, DIGEST, whole)
     step(f, office, tablet)

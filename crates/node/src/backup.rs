@@ -1,9 +1,12 @@
-//! The node's side of `siding backup` and `siding seed`.
+//! The node's side of `siding backup`, `siding seed` and `siding.retire`.
+
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use siding_backup::{Contents, Shelf, Values};
+use siding_backup::{Contents, Saved, Shelf, Values};
 use siding_members::Scopes;
 use siding_net::Network;
+use siding_sql::{Archived, WriteArchive};
 use siding_store::BlobId;
 use siding_tables::Database;
 
@@ -80,6 +83,32 @@ pub fn answer(
             Err(error)
         }
     }
+}
+
+/// How `siding.retire` writes its archive. That does not count as the latest backup.
+pub fn archivist(database: Arc<Database>, network: Arc<Network>) -> Box<WriteArchive> {
+    Box::new(move |path, is_cancelled| {
+        let store = database.store();
+        let write = || {
+            let directory = path.parent().unwrap_or(path).canonicalize()?;
+            ensure!(
+                !directory.starts_with(store.folder().canonicalize()?),
+                "it would be in the data folder"
+            );
+            database.prepare_backup();
+            let name = network.membership().roster().name(store.node())?;
+            siding_backup::write_archive(store, &name, network.blobs(), path, &|| {
+                ensure!(!is_cancelled(), "the call was cancelled");
+                Ok(())
+            })
+        };
+        match write() {
+            Ok(Saved {
+                snapshot, lacking, ..
+            }) => Ok(Archived { snapshot, lacking }),
+            Err(error) => Err(format!("{error:#}")),
+        }
+    })
 }
 
 /// The end of a sentence about a file that lacks these large values.

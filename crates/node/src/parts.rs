@@ -83,6 +83,7 @@ impl Parts {
             &settings.database,
             shares.statements,
         )?;
+        engine.archive_with(backup::archivist(database.clone(), network.clone()));
         password.set_first_login(&engine, &settings.user)?;
         let packing = packing::start(store)?;
         let ageing = ageing::start(store, &engine)?;

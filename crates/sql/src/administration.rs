@@ -16,6 +16,7 @@ mod priority;
 mod relations;
 mod removed;
 mod retention;
+mod retirement;
 mod roles;
 mod rules;
 mod scopes;
@@ -53,6 +54,7 @@ pub fn declare(library: &mut Library) {
     lost_updates::declare(library);
     priority::declare(library);
     retention::declare(library);
+    retirement::declare(library);
     roles::declare(library);
     scopes::declare(library);
     let terms = format!(

@@ -4,13 +4,15 @@
 
 mod earlier_rows;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::path::Path;
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use siding_members::{Calendar, Level, Progress, Roster, listed};
 use siding_net::{Effort, heads_in};
-use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Snapshot, Week};
+use siding_store::{BlobId, Dependency, NodeId, ScopeId, ScopeSet, Snapshot, Week};
 use siding_tables::{Catalog, Database, from_members, from_store};
 use siding_values::{Error, Result};
 
@@ -28,6 +30,26 @@ pub(crate) struct Ageing {
     turn: Mutex<()>,
     waits: Mutex<Waits>,
     unsafe_heads: Mutex<earlier_rows::UnsafeHeads>,
+    write_archive: OnceLock<Box<WriteArchive>>,
+    /// Held throughout `siding.retire`.
+    retiring: Mutex<()>,
+}
+
+/// Writes a file that can be restored to a path that is free, and verifies it. Its second argument may call that off.
+pub type WriteArchive =
+    dyn Fn(&Path, &dyn Fn() -> bool) -> std::result::Result<Archived, String> + Send + Sync;
+
+/// What such a file has: all of a snapshot but some large values.
+pub struct Archived {
+    pub snapshot: Snapshot,
+    pub lacking: HashSet<BlobId>,
+}
+
+impl Ageing {
+    /// `None` while another has it.
+    pub fn archivist(&self) -> Option<(&WriteArchive, MutexGuard<'_, ()>)> {
+        Some((self.write_archive.get()?, self.retiring.try_lock()?))
+    }
 }
 
 /// The regions whose next step was not safe at the last pass.
@@ -55,6 +77,11 @@ pub(crate) struct Outlook<'a> {
 }
 
 impl Engine {
+    /// Says how `siding.retire` writes its archive. Call it once, before any session begins.
+    pub fn archive_with(&self, write: Box<WriteArchive>) {
+        self.ageing.write_archive.get_or_init(|| write);
+    }
+
     /// Takes the steps that are due, if that falls to this node: it does to the full depot that owns the schema.
     pub fn age_on_time(&self, is_cancelled: &dyn Fn() -> bool) -> Result<()> {
         let store = self.database.store();
@@ -176,7 +203,12 @@ impl<'a> Outlook<'a> {
             directory.tablets_by_region(),
         );
         let census = directory.census();
-        let depots = Vec::from_iter(census.depots.iter().map(|it| (it.node, it.scopes().holdings())));
+        let depots = Vec::from_iter(
+            census
+                .depots
+                .iter()
+                .map(|it| (it.node, it.scopes().holdings())),
+        );
         Ok(Some(Self {
             engine,
             stored,
@@ -279,7 +311,8 @@ impl<'a> Outlook<'a> {
     /// The last period that regional depots have held for long enough.
     fn due_on_depots(&self, progress: &Progress) -> Week {
         let mut regional = self.depots.iter().filter(|it| it.1 != ScopeSet::Everything);
-        let is_held = (progress.region).is_some_and(|region| regional.any(|it| it.1.contains(region)));
+        let is_held =
+            (progress.region).is_some_and(|region| regional.any(|it| it.1.contains(region)));
         let due = self.calendar.due_on_depots(self.now).min(progress.cut_off);
         if is_held { due } else { Week(0) }
     }

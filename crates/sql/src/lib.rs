@@ -46,6 +46,7 @@ mod totals;
 mod unattended;
 
 pub use activity::Watch;
+pub use ageing::{Archived, WriteArchive};
 pub use client::{Client, Field, Format, Notice, Notification, Reply, TransactionStatus};
 pub use engine::{Engine, Startup};
 pub use logins::{Login, Verifier};

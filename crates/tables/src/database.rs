@@ -9,6 +9,7 @@ pub(crate) mod locks;
 mod merged_migrations;
 pub(crate) mod moving;
 mod past_locks;
+pub(crate) mod retiring;
 pub(crate) mod touches;
 pub(crate) mod transaction;
 pub(crate) mod upkeep;

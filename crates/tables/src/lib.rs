@@ -41,6 +41,7 @@ pub use database::connection::Connection;
 pub use database::earlier_rows::AgeingRegion;
 pub use database::locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
 pub use database::moving::ClosedTable;
+pub use database::retiring::Retired;
 pub use database::transaction::{
     Attachment, Copying, DueChecks, Flow, Isolation, Locked, LockedRow, PendingChecks, Savepoint,
     SetColumns, Showing, Transaction, Undo, Using, unknown_transaction,

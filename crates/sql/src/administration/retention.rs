@@ -54,12 +54,6 @@ pub(super) fn declare(library: &mut Library) {
         "siding.set_depot_retention(longer_by interval) -> void",
         set_depot_retention,
     );
-    command("siding.retire(before date, archive text) -> void", |_| {
-        bail!(
-            FEATURE_NOT_SUPPORTED,
-            "the head office cannot give up old rows yet"
-        )
-    });
 }
 
 /// Whether rows can age by it.

@@ -72,7 +72,9 @@ impl Outlook<'_> {
         let Some((week, silent)) = awaited else {
             return Ok(None);
         };
-        let names = silent.iter().map(|it| self.roster.name(*it).map_err(from_members));
+        let names = silent
+            .iter()
+            .map(|it| self.roster.name(*it).map_err(from_members));
         let names = listed(names.collect::<Result<BTreeSet<_>>>()?);
         let is_unsafe = self.engine.ageing.unsafe_heads.lock().contains_key(&region);
         let otherwise = if is_unsafe {

@@ -17,7 +17,7 @@ use siding_members::{QUARTER, Roster};
 use siding_store::{
     ColumnId, Document, Dot, Location, NotePage, RowKey, ScopeId, ScopeSet, Store, TableId, Week,
 };
-use siding_values::{Expr, NoSession, Result, SqlState};
+use siding_values::{Expr, NoSession, Result, SqlState, bail};
 
 use super::Database;
 use crate::conflicts::verify::children_of;
@@ -51,17 +51,8 @@ impl Database {
             return Ok(false);
         };
         carrier.cut_off = cut_off.unwrap_or_default();
-        let tables = carrier.tables_to_judge();
-        for &period in periods.iter().filter(|_| !tables.is_empty()) {
-            let mut candidates = BTreeSet::new();
-            for item in snapshot.stored.item_keys(period, Dot::MIN..=Dot::MAX) {
-                let (_, key) = item.map_err(from_store)?;
-                candidates.extend(tables.contains(&key.table).then_some(key));
-                if candidates.len() == CANDIDATES_AT_ONCE {
-                    carrier.judge(std::mem::take(&mut candidates))?;
-                }
-            }
-            carrier.judge(candidates)?;
+        for &period in periods {
+            carrier.judge_period(period)?;
         }
         carrier.commit(self.store())
     }
@@ -175,7 +166,11 @@ pub(super) fn carry_listed(store: &Store, snapshot: &Snapshot, call: &Call) -> R
 }
 
 /// The leaders that would have to be carried if `call` were made.
-pub(super) fn needed_among(store: &Store, snapshot: &Snapshot, call: Call) -> Result<BTreeSet<RowKey>> {
+pub(super) fn needed_among(
+    store: &Store,
+    snapshot: &Snapshot,
+    call: Call,
+) -> Result<BTreeSet<RowKey>> {
     let call = Arc::new(call);
     let Some(mut carrier) = Carrier::new(store, snapshot)? else {
         return Ok(call.leaders(&snapshot.stored)?.collect());
@@ -184,6 +179,36 @@ pub(super) fn needed_among(store: &Store, snapshot: &Snapshot, call: Call) -> Re
     carrier.judge_listed(&call)?;
     carrier.keep_families()?;
     Ok(carrier.carried.into_keys().collect())
+}
+
+/// The rows of the `periods` that are being retired which must stay: those that are needed or `incomplete`, with all that goes with them.
+pub(super) fn not_to_be_retired(
+    store: &Store,
+    snapshot: &Snapshot,
+    periods: &[ScopeId],
+    incomplete: impl Iterator<Item = RowKey>,
+    check: &dyn Fn() -> Result<()>,
+) -> Result<BTreeSet<RowKey>> {
+    let Some(mut carrier) = Carrier::new(store, snapshot)? else {
+        return Ok(BTreeSet::new());
+    };
+    let catalog = snapshot.catalog();
+    let keys = catalog.tables().flat_map(|it| &it.constraints);
+    // The tables that only depots have count too.
+    carrier.links = Vec::from_iter(keys.filter_map(|it| catalog.link(it)));
+    (carrier.links).retain(|it| !it.decides_scope() && retention::ages(catalog, it.parent));
+    carrier.calls.clear();
+    carrier.retiring = Some(periods.iter().copied().collect());
+    for &period in periods {
+        check()?;
+        carrier.judge_period(period)?;
+    }
+    for key in incomplete {
+        carrier.keep(key)?;
+    }
+    carrier.keep_families()?;
+    let leaders = carrier.carried.keys().copied().collect();
+    Ok(carrier.families(leaders)?.into_iter().collect())
 }
 
 fn unless_of(table: &Table) -> Option<&str> {
@@ -206,6 +231,8 @@ struct Carrier<'a> {
     /// The rows whose followers, and all that those refer to, are yet to be seen to.
     queue: Vec<RowKey>,
     calls: Vec<Arc<Call>>,
+    /// If rows are judged for `siding.retire`: its periods. They then count as one, and no other as leaving.
+    retiring: Option<BTreeSet<ScopeId>>,
 }
 
 impl<'a> Carrier<'a> {
@@ -235,6 +262,7 @@ impl<'a> Carrier<'a> {
             carried: BTreeMap::new(),
             queue: Vec::new(),
             calls: calls(stored)?,
+            retiring: None,
         }))
     }
 
@@ -267,6 +295,14 @@ impl<'a> Carrier<'a> {
 
     /// The week in which `scope` leaves the tablets, and the last in which a period of its region has.
     fn weeks_of(&self, scope: ScopeId) -> Result<(Week, Week)> {
+        if let Some(retiring) = &self.retiring {
+            let week = if retiring.contains(&scope) {
+                self.last_leaving
+            } else {
+                NEVER
+            };
+            return Ok((week, self.last_leaving));
+        }
         let periods = self
             .snapshot
             .reader
@@ -299,20 +335,46 @@ impl<'a> Carrier<'a> {
         Ok(Some(week).filter(|it| *it <= self.last_leaving))
     }
 
-    /// Keeps those of the rows of `call` that must not leave.
+    /// Keeps those of the rows of `period` that must not leave.
+    fn judge_period(&mut self, period: ScopeId) -> Result<()> {
+        let (tables, mut candidates) = (self.tables_to_judge(), BTreeSet::new());
+        if tables.is_empty() {
+            return Ok(());
+        }
+        for item in self.snapshot.stored.item_keys(period, Dot::MIN..=Dot::MAX) {
+            let (_, key) = item.map_err(from_store)?;
+            candidates.extend(tables.contains(&key.table).then_some(key));
+            if candidates.len() == CANDIDATES_AT_ONCE {
+                self.judge(std::mem::take(&mut candidates))?;
+            }
+        }
+        self.judge(candidates)
+    }
+
+    /// These leaders, which are in order, and their followers.
+    fn families(&self, mut generation: Vec<RowKey>) -> Result<Vec<RowKey>> {
+        let (catalog, mut rows) = (self.snapshot.catalog(), Vec::new());
+        for _ in 0..DEPTH_MAX {
+            rows.extend(&generation);
+            generation = (self.snapshot.stored.children(&generation)).map_err(from_store)?;
+            generation.retain(|key| {
+                catalog
+                    .table(key.table.0)
+                    .is_some_and(|it| it.retention.is_none())
+            });
+            generation.sort_unstable();
+        }
+        Ok(rows)
+    }
+
+    /// The same for the rows of `call`.
     fn judge_listed(&mut self, call: &Call) -> Result<()> {
-        let (stored, catalog) = (&self.snapshot.stored, self.snapshot.catalog());
         let tables = self.tables_to_judge();
-        let mut leaders = call.leaders(stored)?.peekable();
+        let mut leaders = call.leaders(&self.snapshot.stored)?.peekable();
         let mut candidates = BTreeSet::new();
         while leaders.peek().is_some() && !tables.is_empty() {
-            let mut generation = Vec::from_iter(leaders.by_ref().take(LEADERS_AT_ONCE));
-            for _ in 0..DEPTH_MAX {
-                candidates.extend(generation.iter().filter(|it| tables.contains(&it.table)));
-                generation = stored.children(&generation).map_err(from_store)?;
-                generation.retain(|key| catalog.table(key.table.0).is_some_and(|it| it.retention.is_none()));
-                generation.sort_unstable();
-            }
+            let rows = self.families(leaders.by_ref().take(LEADERS_AT_ONCE).collect())?;
+            candidates.extend(rows.iter().filter(|it| tables.contains(&it.table)));
             if candidates.len() >= CANDIDATES_AT_ONCE {
                 self.judge(std::mem::take(&mut candidates))?;
             }
@@ -408,7 +470,11 @@ impl<'a> Carrier<'a> {
         key: RowKey,
         row: &Document,
     ) -> Result<()> {
-        if row.scope().is_none_or(|it| [ScopeId::DEPOTS, ScopeId::LOCAL].contains(&it)) {
+        let is_off_tablets = |it| [ScopeId::DEPOTS, ScopeId::LOCAL].contains(&it);
+        if row
+            .scope()
+            .is_none_or(|it| is_off_tablets(it) && self.retiring.is_none())
+        {
             return Ok(());
         }
         let (week, cut_off) = self.weeks_of_row(key, row)?;
@@ -486,6 +552,12 @@ impl<'a> Carrier<'a> {
             )? {
                 self.carried.insert(key, period);
                 self.queue.push(key);
+            } else if self.retiring.is_some() || !self.calls.is_empty() {
+                // To go on would delete a row that is needed.
+                bail!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "no period is open to carry a row to"
+                );
             }
             break;
         }

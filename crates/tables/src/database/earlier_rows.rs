@@ -246,7 +246,10 @@ impl Replacer<'_> {
         let (mut families, mut ruled_children) = (Vec::<Family>::new(), Vec::new());
         // The family of each row of one generation.
         let mut generation = BTreeMap::new();
-        for (&key, row) in leaders.iter().zip(stored.documents(leaders).map_err(from_store)?) {
+        for (&key, row) in leaders
+            .iter()
+            .zip(stored.documents(leaders).map_err(from_store)?)
+        {
             let row = row.map_err(from_store)?;
             if is_due(table, (key, &row), self.call.region, self.call.terms.week) {
                 generation.insert(key, families.len());
@@ -257,7 +260,10 @@ impl Replacer<'_> {
             let parents = std::mem::take(&mut generation);
             let children = stored.children(&Vec::from_iter(parents.keys().copied()));
             let children = children.map_err(from_store)?;
-            for (&key, row) in children.iter().zip(stored.documents(&children).map_err(from_store)?) {
+            for (&key, row) in children
+                .iter()
+                .zip(stored.documents(&children).map_err(from_store)?)
+            {
                 let row = row.map_err(from_store)?;
                 let parent = row.location().and_then(|it| it.parent);
                 let found = parent.and_then(|it| parents.get_key_value(&it));
@@ -301,14 +307,20 @@ impl Replacer<'_> {
         };
         if !family.iter().all(|(key, row)| self.may_replace(*key, row)) {
             // A move is always right, and only leaves more behind.
-            let moved = self.draft.correct_location(*leader, its_row, at(leaders_parent));
+            let moved = self
+                .draft
+                .correct_location(*leader, its_row, at(leaders_parent));
             return moved.map_err(from_store);
         }
         for (key, row) in family {
             let parent = parent_of(row).and_then(|it| new_keys.get(&it).copied());
             let successor = Successor {
                 key: (stored.successors_key(*key, self.period)).map_err(from_store)?,
-                location: at(if key == leader { leaders_parent } else { parent }),
+                location: at(if key == leader {
+                    leaders_parent
+                } else {
+                    parent
+                }),
             };
             new_keys.insert(*key, successor.key);
             self.itinerary.add(*key, self.period, &mut self.draft)?;
@@ -336,7 +348,9 @@ impl Replacer<'_> {
             let row = self.snapshot.stored.document(child).map_err(from_store)?;
             if let Some(scope) = row.scope() {
                 let parent = Some(parent);
-                let moved = self.draft.correct_location(child, &row, Location { scope, parent });
+                let moved = self
+                    .draft
+                    .correct_location(child, &row, Location { scope, parent });
                 moved.map_err(from_store)?;
             }
         }

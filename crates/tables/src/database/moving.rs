@@ -87,5 +87,8 @@ impl Database {
 
 /// Whether [`Database::tend_closed_rows`] may find anything to do. It reads nothing from disk.
 pub(crate) fn may_need_tending(stored: &Snapshot) -> bool {
-    may_have_closed_rows(stored) || [roll_call::PROBES, CALLS].iter().any(|it| stored.row_count(*it) > 0)
+    may_have_closed_rows(stored)
+        || [roll_call::PROBES, CALLS]
+            .iter()
+            .any(|it| stored.row_count(*it) > 0)
 }

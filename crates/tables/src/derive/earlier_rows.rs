@@ -199,7 +199,12 @@ impl Call {
 /// Says that this node writes no row of `region` that any of `calls` lists.
 pub(crate) fn answer(store: &Store, region: ScopeId, calls: &[Arc<Call>]) -> Result<()> {
     let (stored, key) = (store.snapshot(), answer_row(store.node(), region));
-    let heard = Vec::from_iter(calls.iter().filter(|it| it.region == region).map(|it| it.id));
+    let heard = Vec::from_iter(
+        calls
+            .iter()
+            .filter(|it| it.region == region)
+            .map(|it| it.id),
+    );
     let seen = stored.document(key).map_err(from_store)?;
     let mut draft = store.draft(&stored);
     draft.skip_gate();

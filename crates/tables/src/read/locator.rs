@@ -136,13 +136,18 @@ impl<'a> Locator<'a> {
             return Ok(location);
         };
         let (periods, stored) = (&self.snapshot.reader.periods, &self.snapshot.stored);
-        if let Some(region) = seen.scope().filter(|it| it.shares_region_with(location.scope))
+        if let Some(region) = seen
+            .scope()
+            .filter(|it| it.shares_region_with(location.scope))
             && !self.is_alone
             && !periods.is_period(stored, region)?
             && *(self.has_many_rows.entry(table.oid))
                 .or_insert_with(|| retention::has_many_rows(self.catalog, stored, table))
         {
-            return Ok(Location { scope: region, ..location });
+            return Ok(Location {
+                scope: region,
+                ..location
+            });
         }
         if let Some(due) = rule.due(&Decoder::new(table, &[position]).row(id, row)?[position])
             && let Some(scope) =

@@ -22,8 +22,8 @@ use std::sync::atomic::Ordering;
 
 use siding_members::{RELEASES, Roster};
 use siding_store::{
-    Cell, ColumnId, Document, Location, NodeId, RowKey, ScopeId, ScopeSet, Snapshot, Store, Successor,
-    Version, WriteSet, WriterId,
+    Cell, ColumnId, Document, Location, NodeId, RowKey, ScopeId, ScopeSet, Snapshot, Store,
+    Successor, Version, WriteSet, WriterId,
 };
 use siding_values::Result;
 

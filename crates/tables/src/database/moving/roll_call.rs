@@ -25,7 +25,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_members::Roster;
-use siding_store::{ColumnId, Document, Location, NodeId, RowId, RowKey, ScopeId, Snapshot, Store, TableId};
+use siding_store::{
+    ColumnId, Document, Location, NodeId, RowId, RowKey, ScopeId, Snapshot, Store, TableId,
+};
 use siding_values::Result;
 
 use crate::database::Database;
@@ -111,7 +113,11 @@ impl RollCall {
             return Ok(true);
         }
         let mut heard = due.clone();
-        heard.extend(calls.iter().map(|it| (stable_hash(&it.id) as u64).to_be_bytes()));
+        heard.extend(
+            calls
+                .iter()
+                .map(|it| (stable_hash(&it.id) as u64).to_be_bytes()),
+        );
         if !self.have_earlier_commits_ended(coming, &heard) {
             return Ok(false);
         }

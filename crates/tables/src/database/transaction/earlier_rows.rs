@@ -92,7 +92,11 @@ impl ListedRows<'_> {
     /// The same for the parent of a row that is put at `location`.
     pub fn allow_move(self, seen: &Document, location: Location) -> Result<()> {
         let is_new = |parent: &RowKey| seen.location().is_none_or(|it| it.parent != Some(*parent));
-        match location.parent.filter(|_| !self.calls.is_empty()).filter(is_new) {
+        match location
+            .parent
+            .filter(|_| !self.calls.is_empty())
+            .filter(is_new)
+        {
             Some(parent) => {
                 let row = self.latest.stored.document(parent).map_err(from_store)?;
                 self.allow_write(parent, &row)

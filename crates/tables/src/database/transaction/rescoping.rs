@@ -615,7 +615,8 @@ impl ClosedRows<'_> {
         {
             return Err(only_depots_change_null_scopes(table));
         }
-        self.listed.map_or(Ok(()), |it| it.allow_move(seen, location))
+        self.listed
+            .map_or(Ok(()), |it| it.allow_move(seen, location))
     }
 
     pub fn allow_write(self, key: RowKey, seen: &Document) -> Result<()> {

@@ -1,0 +1,98 @@
+//! *Retiring*: the head office deletes the rows of old periods, once an archive has them.
+//!
+//! They are ordinary deletes. So every other holder follows, a restore brings none back, the tombstones are collected, and a
+//! write that the archive lacks is listed. The periods themselves stay, with their heads.
+
+use std::collections::{BTreeSet, HashSet};
+
+use siding_store::{BlobId, Dot, RowKey, ScopeId, Snapshot, TableId, Week, WriterId};
+use siding_values::Result;
+
+use super::Database;
+use super::carrying::not_to_be_retired;
+use crate::errors::from_store;
+
+/// What a call of [`Database::retire`] has done.
+#[derive(Default)]
+pub struct Retired {
+    pub rows: u64,
+    /// The rows that stay, since they are needed or the archive lacks their large values.
+    pub kept: u64,
+    /// The periods that stay whole, since they were written after the archive.
+    pub changed_periods: u64,
+}
+
+impl Database {
+    /// Deletes the rows of the periods up to `last` that have left the tablets. The archive has all of `archived` but the values `lacking`.
+    pub fn retire(
+        &self,
+        last: Week,
+        archived: &Snapshot,
+        lacking: &HashSet<BlobId>,
+        check: &dyn Fn() -> Result<()>,
+    ) -> Result<Retired> {
+        let (snapshot, mut periods) = (self.background_snapshot(), Vec::new());
+        for scope in archived.scopes().map_err(from_store)? {
+            let of_region = snapshot.reader.periods.of(&snapshot.stored, scope)?;
+            if let Some(of_region) = of_region
+                && let Some(week) = of_region.week_of(scope)
+                && week <= last.min(of_region.cut_off())
+            {
+                periods.push(scope);
+            }
+        }
+        // No row leaves the tablets before those that refer to it, so this order keeps the foreign keys.
+        periods.sort_unstable_by_key(|it| it.week());
+        let incomplete = lacking.iter().map(|it| it.row);
+        let kept = not_to_be_retired(self.store(), &snapshot, &periods, incomplete, check)?;
+        drop(snapshot);
+
+        let mut retired = Retired::default();
+        for period in periods {
+            match self.retire_period(period, archived, &kept, check)? {
+                Some(rows) => retired.rows += rows,
+                None => retired.changed_periods += 1,
+            }
+        }
+        retired.kept = kept.len() as u64;
+        Ok(retired)
+    }
+
+    /// Tells how many rows it has deleted, which it does in one transaction. `None` if any differs from the archive's.
+    fn retire_period(
+        &self,
+        period: ScopeId,
+        archived: &Snapshot,
+        kept: &BTreeSet<RowKey>,
+        check: &dyn Fn() -> Result<()>,
+    ) -> Result<Option<u64>> {
+        let (store, stored) = (self.store(), self.store().snapshot());
+        let heads = |it: &Snapshot| it.head_summary(period, WriterId::MIN..=WriterId::MAX);
+        let is_unchanged =
+            heads(&stored).map_err(from_store)? == heads(archived).map_err(from_store)?;
+        let (mut draft, mut count) = (store.draft(&stored), 0);
+        draft.skip_gate();
+        for item in stored.item_keys(period, Dot::MIN..=Dot::MAX) {
+            check()?;
+            let (place, key) = item.map_err(from_store)?;
+            if key.table < TableId::FIRST_USER || kept.contains(&key) {
+                continue;
+            }
+            let row = stored.document(key).map_err(from_store)?;
+            // A row has an item for each write that still shows, and one of them has its location.
+            let is_its_turn = (row.location_cell_in(period)).is_some_and(|it| it.place == place);
+            if !is_its_turn || !row.is_visible() || row.scope() != Some(period) {
+                continue;
+            }
+            if !is_unchanged && archived.document(key).map_err(from_store)? != row {
+                return Ok(None);
+            }
+            // A late edit is listed with the row's key.
+            let keep = stored.schema().key_columns(key.table);
+            draft.delete(key, &row, &keep).map_err(from_store)?;
+            count += 1;
+        }
+        store.commit(draft).map_err(from_store)?;
+        Ok(Some(count))
+    }
+}
