@@ -3,6 +3,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from rig import by_hand, case, connect, expected_failure, skewed
+from steps_sync import regional_depot
 
 
 SCOPED = "SELECT siding.set_scope_column('t', 'region')"
@@ -71,7 +72,6 @@ def look_up(f, view):
 
 
 @by_hand("it compares times")
-@expected_failure
 @case("stuck", "STRESS-5")
 def one_rows_conflicts_cost_the_whole_list(f):
     look_up(f, "conflicts")
@@ -98,7 +98,6 @@ def archive(f, is_busy):
 
 
 @by_hand("it compares times")
-@expected_failure
 @case("stuck", "STRESS-6")
 def busy_depot_archives_sixty_rows_a_second(f):
     archive(f, is_busy=True)
@@ -108,3 +107,41 @@ def busy_depot_archives_sixty_rows_a_second(f):
 @case("held")
 def idle_depot_archives_in_time(f):
     archive(f, is_busy=False)
+
+
+def costs_of_a_head_office(f, office, depot):
+    """Its CPU milliseconds for a commit, and for the regional depot's return."""
+    f.settle()
+    time.sleep(5)
+    before = office.usage()[0]
+    with connect(office.port) as conn:
+        for _ in range(200):
+            conn.execute("UPDATE t SET v = v + 1 WHERE id = 0")
+            time.sleep(0.05)
+    middle = office.usage()[0]
+    for _ in range(10):
+        depot.stop()
+        depot.start().sync()
+    return (middle - before) * 1000 / 200, (office.usage()[0] - middle) * 1000 / 10
+
+
+def add_periods(office, weeks):
+    with connect(office.port) as conn:
+        for week in weeks:
+            for region in range(375):
+                conn.execute(f"INSERT INTO t VALUES ({week * 375 + region}, {region}, now() - interval '{week} weeks', 0)")
+
+
+@by_hand("it compares times")
+@case("stuck")
+def five_years_of_periods_do_not_slow_the_head_office(f):
+    office = f.add("office")
+    office.run(["CREATE TABLE t (id int PRIMARY KEY, region int NOT NULL, at timestamptz, v int)", SCOPED, "SELECT siding.set_retention('t', '5 years', 'at')"])
+    add_periods(office, [0])
+    depot = regional_depot(f, "east", office, [], (0, 1))
+    f.add("second", [office])
+    young = costs_of_a_head_office(f, office, depot)
+    add_periods(office, range(1, 260))
+    old = costs_of_a_head_office(f, office, depot)
+    f.note(figures := f"a commit and a return take {young} ms with 375 scopes, and {old} ms with 97,500")
+    f.expect(all(after < 1.5 * before for before, after in zip(young, old)), f"level: {figures}")

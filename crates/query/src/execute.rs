@@ -104,6 +104,7 @@ struct Shared<'p> {
     rounds: RefCell<BTreeMap<i64, Rc<Buffer>>>,
     generations: Cell<i64>,
     virtual_rows: RefCell<BTreeMap<Oid, Arc<Vec<Vec<Value>>>>>,
+    opened_virtual: RefCell<std::collections::BTreeSet<Oid>>,
     effects: RefCell<Option<effects::Effects>>,
     /// How many rows the statement itself, as opposed to its WITH clause, has written.
     written: Cell<u64>,
@@ -214,6 +215,7 @@ impl<'p> Shared<'p> {
             rounds: RefCell::default(),
             generations: Cell::new(0),
             virtual_rows: RefCell::default(),
+            opened_virtual: RefCell::default(),
             effects: RefCell::new(None),
             written: Cell::new(0),
             measurements: None,

@@ -154,6 +154,8 @@ pub struct VirtualRead<'a> {
     pub keys: Option<&'a [Value]>,
     /// The value that the column at a position must equal, if the query says so.
     pub required_value: &'a dyn Fn(usize) -> Result<Option<Value>>,
+    /// Whether the statement has begun to read the relation before.
+    pub is_repeated: bool,
 }
 
 /// Gives the next row of a [`VirtualRelation`].

@@ -5,6 +5,7 @@
 
 mod advice;
 mod attachments;
+mod conflicts;
 mod duplicates;
 mod events;
 mod features;

@@ -160,7 +160,7 @@ impl Engine {
             }
             waits.extend(outlook.wait_of_depots(&progress, progress.dropped.plus(1))?);
             if let Some((week, wait)) = outlook.wait_of_earlier_rows(region)?
-                && (week < Week::of(outlook.now) || wait == UNSAFE_ON_DEPOTS)
+                && (week < Week::of(outlook.now) || [UNSAFE, UNSAFE_ON_DEPOTS].contains(&&*wait))
             {
                 waits.insert(wait);
             }

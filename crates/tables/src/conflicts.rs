@@ -14,6 +14,7 @@ mod counting;
 mod describe;
 pub(crate) mod hearing;
 pub(crate) mod late_deletes;
+mod list;
 pub(crate) mod listed;
 pub(crate) mod lost_updates;
 pub(crate) mod parentless;
@@ -21,7 +22,6 @@ pub(crate) mod removals;
 pub(crate) mod suspects;
 pub(crate) mod verify;
 
-use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use siding_members::Roster;
@@ -34,11 +34,10 @@ pub(crate) use self::describe::history::transaction_id;
 pub use self::describe::history::{HistoryRow, HistoryRows, parse_transaction_id};
 pub use self::describe::mass_deletes::{MassDelete, mass_deletes};
 pub use self::describe::removed::{RemovedQuery, RemovedRow};
-use self::hearing::Hearing;
+pub use self::list::ConflictQuery;
 use crate::derive::undone;
 use crate::errors::{from_members, from_store};
 use crate::ownership::casualties;
-use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::Oid;
 use crate::schema::keys::{self, FLAWS, Span};
 use crate::time::timestamp;
@@ -46,9 +45,6 @@ use crate::time::timestamp;
 /// The store's table of `incomplete` entries that were dismissed, by their row ids, or for lost values by the ids of
 /// their losses.
 pub(crate) const DISMISSED_RELEASES: TableId = TableId(16);
-
-/// What the entry of an ordinary large value says when this node could not supply it to a peer.
-const UNSENDABLE_HINT: &str = "This value is damaged on this node, and a peer that lacks it has asked for it. Write it again, overwrite it or delete the row.";
 
 /// One row of `siding.conflicts`.
 #[derive(Clone, Debug, PartialEq)]
@@ -65,118 +61,6 @@ pub struct Conflict {
     pub written_by: Option<String>,
     /// timestamptz.
     pub written_at: Value,
-}
-
-impl Snapshot {
-    /// The tables with rows that are listed for breaking a constraint.
-    pub fn tables_that_break_constraints(&self) -> Result<BTreeSet<Oid>> {
-        const KINDS: [&str; 5] = ["check", "exclusion", "foreign_key", "not_null", "unique"];
-        let mut tables = BTreeSet::new();
-        self.describe_rows(|conflicts| {
-            let broken = conflicts.drain(..).filter(|it| KINDS.contains(&it.kind));
-            tables.extend(broken.filter_map(|it| it.table));
-        })?;
-        Ok(tables)
-    }
-
-    /// Describes the guilty and the flawed rows. After each, `take` may empty the list.
-    fn describe_rows(&self, mut take: impl FnMut(&mut Vec<Conflict>)) -> Result<Describer<'_>> {
-        let stored = suspects::stored(&self.stored).collect::<Result<Vec<_>>>()?;
-        let mut suspects = BTreeSet::from_iter(stored.iter().cloned());
-        let mut pages = self.stored.notes();
-        while let Some(batch) = verify::next_batch(&self.stored, &mut pages)? {
-            if let Some(database) = &self.reader.database {
-                database.hurry_checker();
-            }
-            suspects.extend(verify::suspects(self, &batch)?);
-        }
-
-        let mut describer = Describer::new(self);
-        let mut has_innocents = false;
-        let mut unnoted = self.children_of_local_rows()?;
-        unnoted.extend(Hearing::new(self).faulty_by_other_tables()?);
-        for suspect in &suspects {
-            let rows = verify::guilty_rows(self, suspect)?;
-            has_innocents |= rows.is_empty();
-            rows.into_iter()
-                .try_for_each(|row| describer.add_suspect(suspect, row))?;
-            take(&mut describer.conflicts);
-        }
-        if let Some(database) = self.reader.database.as_ref().filter(|_| has_innocents) {
-            database.review_suspects();
-        }
-        for key in flawed_rows(&self.stored, None) {
-            self.reader.interrupt.check()?;
-            let key = key?;
-            unnoted.remove(&key);
-            if !undone::is_record(key) {
-                describer.add_flaws(key)?;
-                take(&mut describer.conflicts);
-            }
-        }
-        for key in unnoted {
-            describer.add_flaws(key)?;
-            take(&mut describer.conflicts);
-        }
-        Ok(describer)
-    }
-
-    /// `siding.conflicts`, in an order that is the same on every node.
-    pub fn conflicts(&self) -> Result<Vec<Conflict>> {
-        let mut describer = self.describe_rows(|_| ())?;
-        self.describe_updates_to_review(&mut describer)?;
-
-        // Once a keeper has listed such a value, its entry is the same on every node.
-        let mut unsendable = self.stored.blob_store().unsendable();
-        if !unsendable.is_empty() {
-            let given_up = self.stored.lost_blobs().map_err(from_store)?;
-            unsendable.retain(|id| !given_up.contains(id));
-        }
-        for id in unsendable {
-            describer.add_lost_value(id, Some(UNSENDABLE_HINT))?;
-        }
-        for (loss, _) in lost_values(&self.stored)? {
-            describer.add_lost_value(loss, None)?;
-        }
-
-        for (row_id, loss) in salvage_losses(&self.stored)? {
-            describer.add_salvage_loss(row_id, &loss, &Roster::new(&self.stored))?;
-        }
-
-        let mut conflicts = describer.conflicts;
-        conflicts.extend(incomplete(&self.stored)?);
-        conflicts.extend(dropped_definitions(&self.stored)?);
-        conflicts.extend(repeated_undos(&self.stored)?);
-        conflicts.extend(removals::entries(&self.stored)?);
-        conflicts.extend(late_deletes::entries(self)?.into_iter().map(|it| it.0));
-        conflicts.extend(overruled_scopes(&self.stored)?);
-        conflicts.retain(|it| {
-            !matches!(
-                it.kind,
-                "update_delete" | "schema" | "incomplete" | "scopes" | "removed"
-            ) || !self.dismissed.contains(&it.row_id)
-        });
-        conflicts.sort_by(|left, right| left.order().cmp(&right.order()));
-        Ok(conflicts)
-    }
-
-    /// Those that 0.4.0 has stored are not among the flawed rows until their table's rule changes.
-    fn children_of_local_rows(&self) -> Result<BTreeSet<RowKey>> {
-        let (catalog, mut rows) = (self.catalog(), BTreeSet::new());
-        for table in catalog.tables().filter(|it| !it.is_local()) {
-            if catalog.scope_ancestors(table).any(|it| it.is_local()) {
-                for row in self
-                    .stored
-                    .rows(siding_store::TableId(table.oid))
-                    .documents()
-                {
-                    let (key, document) = row.map_err(from_store)?;
-                    rows.extend(document.is_local().then_some(key));
-                }
-            }
-        }
-        Ok(rows)
-    }
 }
 
 impl Conflict {
@@ -205,19 +89,27 @@ pub(crate) fn flawed_rows(
     flawed_rows_in(stored, &span)
 }
 
-/// The row with this id, if it is in conflict by itself. It takes a seek or two for each table that has such rows.
-pub(crate) fn flawed_row(stored: &siding_store::Snapshot, row: RowId) -> Result<Option<RowKey>> {
-    let mut rest = Span::prefixed(&FLAWS);
-    while let Some(next) = flawed_rows_in(stored, &rest).next().transpose()? {
-        let table = match next.row.cmp(&row) {
-            Ordering::Equal => return Ok(Some(next)),
-            Ordering::Less => next.table,
-            Ordering::Greater if next.table.0 == u32::MAX => break,
-            Ordering::Greater => TableId(next.table.0 + 1),
-        };
-        rest.start = keys::flaw(RowKey::new(table, row)).to_vec();
-    }
-    Ok(None)
+/// The rows with this id that are in conflict by themselves. It takes a seek or two for each table that has such rows.
+pub(crate) fn flawed_rows_with_id(
+    stored: &siding_store::Snapshot,
+    row: RowId,
+) -> impl Iterator<Item = Result<RowKey>> + use<> {
+    let (stored, mut table) = (stored.clone(), Some(0));
+    let mut next = move || {
+        while let Some(first) = table.take() {
+            let mut rest = Span::prefixed(&FLAWS);
+            rest.start = keys::flaw(RowKey::new(TableId(first), row)).to_vec();
+            let Some(found) = flawed_rows_in(&stored, &rest).next().transpose()? else {
+                break;
+            };
+            table = found.table.0.checked_add(u32::from(found.row >= row));
+            if found.row == row {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    };
+    std::iter::from_fn(move || next().transpose())
 }
 
 fn flawed_rows_in(

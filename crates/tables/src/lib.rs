@@ -33,8 +33,8 @@ mod time;
 
 pub use conflicts::lost_updates::{LostUpdateQuery, count_lost_updates};
 pub use conflicts::{
-    Conflict, Feed, FeedRow, FeedSight, HistoryRow, HistoryRows, MassDelete, RemovedQuery,
-    RemovedRow, mass_deletes, parse_transaction_id,
+    Conflict, ConflictQuery, Feed, FeedRow, FeedSight, HistoryRow, HistoryRows, MassDelete,
+    RemovedQuery, RemovedRow, mass_deletes, parse_transaction_id,
 };
 pub use database::Database;
 pub use database::connection::Connection;

@@ -516,6 +516,8 @@ impl<'p> Operator<'p> for VirtualRows<'p> {
         if self.rows.is_none() {
             let keys = self.keys(run, frame)?;
             let read = VirtualRead {
+                is_repeated: !(run.shared.opened_virtual.borrow_mut())
+                    .insert(self.scan.relation.oid),
                 keys: keys.as_deref(),
                 wanted: &self.scan.wanted,
                 required_value: &|position| {

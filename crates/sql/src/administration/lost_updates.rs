@@ -13,7 +13,7 @@ use crate::names::column_position;
 
 /// The positions of two columns of `siding.lost_updates`.
 pub(super) const ROW_ID: usize = 3;
-const ROW_DATA: usize = 4;
+pub(super) const ROW_DATA: usize = 4;
 
 pub(super) fn declare(library: &mut Library) {
     for column in ["", "column_name text, "] {

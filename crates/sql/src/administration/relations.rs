@@ -12,8 +12,8 @@ use siding_tables::{Oid, Snapshot, from_members};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
 use super::{
-    advice, attachments, events, features, from_network, history, invites, lost_updates, removed,
-    retention, row_id, rules,
+    advice, attachments, conflicts, events, features, from_network, history, invites, lost_updates,
+    removed, retention, row_id, rules,
 };
 use crate::names::SIDING_SCHEMA;
 use crate::runner::Runner;
@@ -27,6 +27,8 @@ const CONFLICT_COLUMNS: &str = "kind text, table_name text, constraint_name text
 
 const STRICT_COPY_COLUMNS: &str = "id text, written_by text, written_at timestamptz, rows int8";
 
+/// It is read as the long relations are, unless a statement reads it again.
+const CONFLICTS: &str = "conflicts";
 /// The one relation that has a [key](VirtualRelation::key).
 const LOST_UPDATES: &str = "lost_updates";
 
@@ -41,7 +43,9 @@ const RELATIONS: &[(&str, &str, Reader)] = &[
          receiving_time_left interval, transport text",
         peers,
     ),
-    ("conflicts", CONFLICT_COLUMNS, conflicts),
+    (CONFLICTS, CONFLICT_COLUMNS, |_, snapshot| {
+        conflicts::rows(snapshot)
+    }),
     (
         "nodes",
         "name text, key text, is_local bool, scopes _text, may_invite bool, may_change_schema bool, shut_out text, \
@@ -160,6 +164,9 @@ pub fn open(
     read: &VirtualRead,
 ) -> Option<Result<VirtualCursor>> {
     let place = oid.checked_sub(SIDING_SCHEMA + 1)? as usize;
+    if RELATIONS.get(place).is_some_and(|it| it.0 == CONFLICTS) {
+        return (!read.is_repeated).then(|| conflicts::open(snapshot, read));
+    }
     let (_, _, open) = LONG_RELATIONS.get(place.checked_sub(RELATIONS.len())?)?;
     Some(open(runner, snapshot, read))
 }
@@ -250,14 +257,6 @@ fn collection(runner: &Runner, _: &Snapshot) -> Rows {
         .map_err(from_network)?
         .into_iter()
         .map(row)
-        .collect())
-}
-
-fn conflicts(_: &Runner, snapshot: &Snapshot) -> Rows {
-    Ok(snapshot
-        .conflicts()?
-        .into_iter()
-        .map(conflict_row)
         .collect())
 }
 

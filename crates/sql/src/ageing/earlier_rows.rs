@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use siding_members::listed;
+use siding_members::{Progress, listed};
 use siding_net::{Effort, heads_in};
 use siding_store::{Dependency, NodeId, RowId, ScopeId, Week};
 use siding_tables::{AgeingRegion, Database, from_members, from_store};
 use siding_values::{Error, Result};
 
-use super::{Outlook, PATIENCE, UNSAFE_ON_DEPOTS};
+use super::{Outlook, PATIENCE, UNSAFE, UNSAFE_ON_DEPOTS};
 
 /// For each region: the heads that were not safe at the last pass, and the call that waits for them. A busy region's latest never are.
 pub(super) type UnsafeHeads = BTreeMap<ScopeId, (Option<RowId>, Vec<Dependency>)>;
@@ -33,8 +33,10 @@ impl Outlook<'_> {
                     Some((waiter, heads)) if waiter == call => heads,
                     _ => heads_in(&self.stored, [&region]).map_err(from_store)?,
                 };
-                // The replacement erases the regional depots' copies.
-                let safety = engine.network.safety(effort).on_full_depots();
+                let mut safety = engine.network.safety(effort);
+                if self.may_depots_drop(&progress) {
+                    safety = safety.on_full_depots();
+                }
                 let risk = safety.risk_to_heads(&heads).map_err(Error::internal)?;
                 let mut unsafe_heads = engine.ageing.unsafe_heads.lock();
                 if risk.is_some() {
@@ -54,6 +56,11 @@ impl Outlook<'_> {
             database.age_earlier_rows(&self.stored, &region, &mut safe_heads)?;
         }
         Ok(())
+    }
+
+    /// If so, the replacement may erase the regional depots' copies, and those cannot count.
+    fn may_depots_drop(&self, progress: &Progress) -> bool {
+        self.calendar.depot_weeks.is_some() || progress.dropped > Week(0)
     }
 
     /// The members that hold `region`, and the tablets that have yet to hand it over.
@@ -77,10 +84,10 @@ impl Outlook<'_> {
             .map(|it| self.roster.name(*it).map_err(from_members));
         let names = listed(names.collect::<Result<BTreeSet<_>>>()?);
         let is_unsafe = self.engine.ageing.unsafe_heads.lock().contains_key(&region);
-        let otherwise = if is_unsafe {
-            UNSAFE_ON_DEPOTS
-        } else {
-            "the head office"
+        let otherwise = match (is_unsafe, self.may_depots_drop(&self.progress(region)?)) {
+            (true, true) => UNSAFE_ON_DEPOTS,
+            (true, false) => UNSAFE,
+            (false, _) => "the head office",
         };
         Ok(Some((week, names.unwrap_or_else(|| otherwise.to_owned()))))
     }

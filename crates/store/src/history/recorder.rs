@@ -491,7 +491,12 @@ impl<'r> Row<'r> {
 
         // Both lists have one order, so the search for a rival that is not new ends at once.
         let mut old_rivals = self.old.rivals();
-        for cell in self.new.rivals().iter().filter(|cell| cell.is_change()) {
+        // The old row has been rid of its tallies, of which there can be thousands.
+        let is_tally = |cell: &Cell| {
+            self.sums
+                .is_some_and(|it| it.tally_columns.contains(&cell.column))
+        };
+        for cell in (self.new.rivals().iter()).filter(|cell| cell.is_change() && !is_tally(cell)) {
             let is_same = |it: &Cell| (it.column, it.version) == (cell.column, cell.version);
             if let Some(place) = old_rivals.iter().position(is_same) {
                 old_rivals = &old_rivals[place + 1..];

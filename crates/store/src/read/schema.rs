@@ -165,11 +165,19 @@ pub trait Sum: Send {
 
     fn tally_column(&self) -> ColumnId;
 
-    /// What the column reads with these cells, as the bytes of one.
-    fn total(&self, base: Option<&Cell>, tallies: &[&Cell]) -> CellValue;
+    fn add_up<'a>(&'a self, tallies: &[&'a Cell]) -> Box<dyn RunningTotal<'a> + 'a>;
+}
 
-    /// The same before the latest addition of the last of `tallies`.
-    fn total_before_last(&self, base: Option<&Cell>, tallies: &[&Cell]) -> CellValue;
+/// Some tallies of a [`Sum`], added up.
+pub trait RunningTotal<'a> {
+    /// Takes in `tally`, in place of its author's `earlier` one.
+    fn replace(&mut self, earlier: Option<&Cell>, tally: &'a Cell);
+
+    /// What the column reads with this `base`, as the bytes of a cell.
+    fn total(&self, base: Option<&Cell>) -> CellValue;
+
+    /// The same before the latest addition of `tally`, which is among them.
+    fn total_before(&self, base: Option<&Cell>, tally: &Cell) -> CellValue;
 }
 
 /// A foreign key, as its parent table sees it.

@@ -41,6 +41,8 @@ pub(crate) struct Describer<'a> {
     hearing: Hearing<'a>,
     /// The rows whose flaws have been added.
     flawed: HashSet<RowKey>,
+    /// If not, a row's `row_data` is NULL.
+    pub wants_data: bool,
     pub conflicts: Vec<Conflict>,
 }
 
@@ -64,8 +66,8 @@ enum Shown {
     Cells(Vec<ColumnId>),
 }
 
-/// The `row_data` of a large row, which is made only if a query uses it. All entries are in memory
-/// at once, and most queries only count or filter them.
+/// The `row_data` of a large row, which is made only if a query uses it. Many entries are in memory
+/// at once.
 struct LazyData {
     snapshot: Snapshot,
     key: RowKey,
@@ -110,6 +112,7 @@ impl<'a> Describer<'a> {
             catalog: snapshot.catalog(),
             hearing: Hearing::new(snapshot),
             flawed,
+            wants_data: true,
             conflicts,
         }
     }
@@ -428,6 +431,9 @@ impl<'a> Describer<'a> {
 
     /// The entry's `row_data`, which is lazy if it may be large.
     fn row_data(&self, subject: &Subject) -> Result<Value> {
+        if !self.wants_data {
+            return Ok(Value::Null);
+        }
         let size_of = |cell: &Cell| match BlobRef::decode(&cell.value) {
             Some(reference) if !reference.is_attachment => reference.length as usize,
             _ => cell.value.len(),

@@ -107,26 +107,6 @@ impl Snapshot {
         Ok(None)
     }
 
-    /// Adds the entries that are in `siding.conflicts` too.
-    pub(crate) fn describe_updates_to_review(&self, describer: &mut Describer) -> Result<()> {
-        for table in self.tables_ever() {
-            if !Columns::new(self.catalog(), table).may_need_review() {
-                continue;
-            }
-            for found in index::read(&self.stored, Part::Table(table)) {
-                self.check_interrupt()?;
-                let (key, pointer) = found?;
-                if matches!(pointer, Pointer::InRow(summary) if summary.needs_review) {
-                    let (document, entries) = self.lost_updates_at(key, &[pointer])?;
-                    for entry in entries.iter().filter(|entry| entry.needs_review) {
-                        describer.add_lost_update((key, &document), entry, true)?;
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Each row of a table that may have entries, with those.
     pub(crate) fn lost_updates_in(
         &self,
@@ -164,7 +144,11 @@ impl Snapshot {
     }
 
     /// A row as it is stored, and those of the entries at `pointers` that the transaction has not ended.
-    fn lost_updates_at(&self, key: RowKey, pointers: &[Pointer]) -> Result<(Document, Vec<Entry>)> {
+    pub(super) fn lost_updates_at(
+        &self,
+        key: RowKey,
+        pointers: &[Pointer],
+    ) -> Result<(Document, Vec<Entry>)> {
         let document = self.stored.document(key).map_err(from_store)?;
         let (columns, mut found) = (Columns::new(self.catalog(), key.table.0), BTreeMap::new());
         let mut add = |cells: Vec<Cell>, archived, needs_review| {

@@ -55,6 +55,9 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
 /// compaction after it take up to three minutes.
 const PATIENCE_WITH_COMPACTION: Duration = Duration::from_secs(300);
 
+/// How long old lost updates are archived for, after each [`PATIENCE`].
+const TIDYING_TURN: Duration = Duration::from_secs(1);
+
 /// How long other depots are waited for, to say whether they have forwarded writes.
 const SAFETY_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -275,6 +278,14 @@ impl Work {
                     self.report(self.round().map(|review| rest = review * REST_PER_REVIEW));
                     put_off_at = None;
                 }
+                if !self.store.is_compaction_behind() {
+                    // A steady stream of merges keeps the rounds far apart, and makes lost updates all the while.
+                    self.report((self.tidier).take_turn(
+                        &self.store,
+                        &self.interrupt,
+                        TIDYING_TURN,
+                    ));
+                }
             }
             self.bring_back_saved_values();
             self.let_go_of_saved_values(false);
@@ -476,7 +487,7 @@ impl Work {
         crate::derive::unreadable::mend(&self.store)?;
         let review = start.elapsed();
         heirs::forget_own_keys(&self.store, own_keys)?;
-        self.tidier.step(&self.store, &self.interrupt)?;
+        (self.tidier).take_turn(&self.store, &self.interrupt, Duration::ZERO)?;
         self.store.collect_local_rows().map_err(from_store)?;
         Ok(review)
     }

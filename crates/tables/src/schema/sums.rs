@@ -211,6 +211,10 @@ fn total_of(tallies: &[&Cell]) -> Numeric {
     totals.fold(Numeric::ZERO, |sum, total| add(&sum, &total))
 }
 
+fn latest_of<'a>(tallies: &[&'a Cell]) -> Option<&'a Cell> {
+    (tallies.iter().copied()).max_by_key(|it| it.version.transaction())
+}
+
 /// A cell's value without what a set has put before it. Any conversion must have been split off.
 #[inline]
 pub(crate) fn without_seen(bytes: &[u8]) -> &[u8] {
@@ -316,22 +320,20 @@ impl Sum<'_> {
     /// `None` if nothing has been added, so that the column reads as any other.
     pub fn read(self, row: &Document) -> Option<Total> {
         let tallies = row.tallies(self.cells.tallies);
-        (!tallies.is_empty()).then(|| self.shown(self.base(row), &tallies))
+        (!tallies.is_empty())
+            .then(|| self.shown(self.base(row), &total_of(&tallies), latest_of(&tallies)))
     }
 
     /// The total, with as few decimal places as its last writer gave it, if that loses nothing. Adding only gains places.
-    fn shown(self, base: Option<&Cell>, tallies: &[&Cell]) -> Total {
-        let mut total = self.total(base, &total_of(tallies));
+    fn shown(self, base: Option<&Cell>, added: &Numeric, latest: Option<&Cell>) -> Total {
+        let mut total = self.total(base, added);
         let (Value::Numeric(number), None) = (
             &total.value,
             self.column.data_type.base().precision_and_scale(),
         ) else {
             return total;
         };
-        let writes = tallies
-            .iter()
-            .copied()
-            .chain(base.filter(|it| it.is_change()));
+        let writes = latest.into_iter().chain(base.filter(|it| it.is_change()));
         let scale = match writes.max_by_key(|it| it.version.transaction()) {
             Some(last) if last.is_tally() => Tally::of(last).scale,
             _ => finite(&self.value_of(base)).and_then(|it| it.scale().try_into().ok()),
@@ -629,13 +631,38 @@ impl siding_store::Sum for RecordedSum {
         self.1.tallies
     }
 
-    fn total(&self, base: Option<&Cell>, tallies: &[&Cell]) -> CellValue {
-        self.encode(base, &total_of(tallies), |sum| sum.shown(base, tallies))
+    fn add_up<'a>(&'a self, tallies: &[&'a Cell]) -> Box<dyn siding_store::RunningTotal<'a> + 'a> {
+        Box::new(RunningTotal {
+            sum: self,
+            added: total_of(tallies),
+            latest: latest_of(tallies),
+        })
+    }
+}
+
+struct RunningTotal<'a> {
+    sum: &'a RecordedSum,
+    added: Numeric,
+    latest: Option<&'a Cell>,
+}
+
+impl<'a> siding_store::RunningTotal<'a> for RunningTotal<'a> {
+    fn replace(&mut self, earlier: Option<&Cell>, tally: &'a Cell) {
+        let earlier = earlier.map_or(Tally::NONE, Tally::of).total;
+        self.added = add(
+            &add(&self.added, &earlier.negated()),
+            &Tally::of(tally).total,
+        );
+        self.latest = latest_of(&[self.latest.unwrap_or(tally), tally]);
     }
 
-    fn total_before_last(&self, base: Option<&Cell>, tallies: &[&Cell]) -> CellValue {
-        let last = tallies.last().map_or(Tally::NONE, |it| Tally::of(it));
-        let added = add(&total_of(tallies), &last.latest.negated());
-        self.encode(base, &added, |sum| sum.total(base, &added))
+    fn total(&self, base: Option<&Cell>) -> CellValue {
+        let shown = |sum: Sum| sum.shown(base, &self.added, self.latest);
+        self.sum.encode(base, &self.added, shown)
+    }
+
+    fn total_before(&self, base: Option<&Cell>, tally: &Cell) -> CellValue {
+        let added = add(&self.added, &Tally::of(tally).latest.negated());
+        self.sum.encode(base, &added, |sum| sum.total(base, &added))
     }
 }

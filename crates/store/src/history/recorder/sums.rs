@@ -1,9 +1,10 @@
 //! What a change does to a row's [sums](Sum), told as writes of their totals. The history then needs no word for a tally.
 
+use foldhash::HashMap;
 use siding_crdt::{Cell, ColumnId, Document};
 
 use super::follows_unknown_edit;
-use crate::read::schema::Sum;
+use crate::read::schema::{RunningTotal, Sum};
 
 pub(super) enum StepKind {
     Addition,
@@ -47,26 +48,34 @@ impl SumChanges {
         };
         for sum in sums {
             changes.tally_columns.push(sum.tally_column());
-            changes.fold(sum, old);
-            if !new.is_deleted() && !new.tallies(sum.tally_column()).is_empty() {
+            let [before, after] = [old, new].map(|it| it.tallies(sum.tally_column()));
+            let running = sum.add_up(&before);
+            changes.fold(sum, old, before.first().copied(), &*running);
+            if !new.is_deleted() && !after.is_empty() {
                 changes.summed.push(sum.column());
-                changes.add_steps(sum, old, new);
+                changes.add_steps(sum.column(), (old, &before), (new, &after), running);
             }
         }
         Some(changes)
     }
 
-    fn fold(&mut self, sum: &dyn Sum, old: &Document) {
+    fn fold(
+        &mut self,
+        sum: &dyn Sum,
+        old: &Document,
+        tally: Option<&Cell>,
+        running: &dyn RunningTotal,
+    ) {
         self.old.retain(|cell| cell.column != sum.tally_column());
-        let (base, tallies) = (old.cell(sum.column()), old.tallies(sum.tally_column()));
-        let Some(tally) = tallies.first().filter(|_| !old.is_deleted()) else {
+        let base = old.cell(sum.column());
+        let Some(tally) = tally.filter(|_| !old.is_deleted()) else {
             return;
         };
         let total = Cell {
             column: sum.column(),
             // It must beat the base, and not pass for the inserted value.
             version: base.unwrap_or(tally).version.converted(),
-            value: sum.total(base, &tallies),
+            value: running.total(base),
             edit: None,
             ..base.unwrap_or(tally).clone()
         };
@@ -74,13 +83,23 @@ impl SumChanges {
     }
 
     /// Takes the new tallies and any new set in the order of their times.
-    fn add_steps(&mut self, sum: &dyn Sum, old: &Document, new: &Document) {
-        let (column, tally_column) = (sum.column(), sum.tally_column());
-        let (mut base, mut tallies) = (old.cell(column), old.tallies(tally_column));
-        let mut shown = self.old.cell(column).cloned();
+    fn add_steps<'a>(
+        &mut self,
+        column: ColumnId,
+        (old, before): (&Document, &[&Cell]),
+        (new, after): (&'a Document, &[&'a Cell]),
+        mut running: Box<dyn RunningTotal<'a> + 'a>,
+    ) {
+        let (mut base, mut shown) = (old.cell(column), self.old.cell(column).cloned());
+        let author = |cell: &Cell| cell.edit.map(|edit| edit.author);
+        let mut earlier = HashMap::from_iter(before.iter().map(|it| (author(it), *it)));
 
-        let mut writes = new.tallies(tally_column);
-        writes.retain(|it| tallies.iter().all(|known| known.version != it.version));
+        let is_known = |it: &Cell| {
+            earlier
+                .get(&author(it))
+                .is_some_and(|known| known.version == it.version)
+        };
+        let mut writes = Vec::from_iter(after.iter().copied().filter(|it| !is_known(it)));
         let is_new = |it: &&Cell| base.is_none_or(|known| known.version != it.version);
         writes.extend(new.cell(column).filter(is_new));
         // An insert comes before all additions, whatever the clocks say.
@@ -94,10 +113,8 @@ impl SumChanges {
                 ..write.clone()
             };
             let kind = if write.is_tally() {
-                let author = |cell: &Cell| cell.edit.map(|edit| edit.author);
-                tallies.retain(|known| author(known) != author(write));
-                tallies.push(write);
-                let before = sum.total_before_last(base, &tallies);
+                running.replace(earlier.insert(author(write), write), write);
+                let before = running.total_before(base, write);
                 if follows_unknown_edit(write, old, new) {
                     let (kind, new) = (StepKind::EarlierAdditions, with_value(before));
                     let old = shown.replace(new.clone());
@@ -110,7 +127,7 @@ impl SumChanges {
                 base = Some(write);
                 StepKind::Set
             };
-            let new = with_value(sum.total(base, &tallies));
+            let new = with_value(running.total(base));
             let old = shown.replace(new.clone());
             self.steps.push(Step { kind, old, new });
         }

@@ -54,7 +54,9 @@ impl Transaction {
         // What has arrived since the transaction's one snapshot has been shown to nobody.
         let shown = self.pinned().unwrap_or_else(|| self.latest());
         let catalog = shown.catalog();
-        let key = conflicts::flawed_row(&shown.stored, row)?
+        let key = conflicts::flawed_rows_with_id(&shown.stored, row)
+            .next()
+            .transpose()?
             .unwrap_or(RowKey::new(DISMISSED_RELEASES, row));
         let seen = shown.stored.document(key).map_err(from_store)?;
         let remedy = match catalog.table(key.table.0) {

@@ -321,14 +321,25 @@ struct Pass {
 }
 
 impl Tidier {
-    /// Tidies some rows, if it is time. Its commits call for the next step.
-    pub fn step(&self, store: &Store, interrupt: &Interrupt) -> Result<()> {
-        let (mut pass, began, stored) = (self.0.lock(), Instant::now(), store.snapshot());
+    /// Tidies rows for up to `allowed`, if it is time. Its commits call for the next turn.
+    pub fn take_turn(&self, store: &Store, interrupt: &Interrupt, allowed: Duration) -> Result<()> {
+        let (mut pass, began) = (self.0.lock(), Instant::now());
+        loop {
+            Self::step(&mut pass, store, interrupt)?;
+            if pass.next_row.is_none() || began.elapsed() >= allowed {
+                return Ok(());
+            }
+        }
+    }
+
+    fn step(pass: &mut Pass, store: &Store, interrupt: &Interrupt) -> Result<()> {
+        let (began, stored) = (Instant::now(), store.snapshot());
         if *stored.holdings() != ScopeSet::Everything || pass.rests_until > Some(began) {
             return Ok(());
         }
         // By its own clock alone, a depot that is a month fast would take every entry from every node.
         let Some(now) = store.confirmed_time() else {
+            pass.next_row = None;
             return Ok(());
         };
         let mut due = now.saturating_sub(KEPT_MICROS);
