@@ -2,13 +2,17 @@
 //!
 //! Nothing is stored but the calendar, so a crash, a restore or another head office costs only time.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod earlier_rows;
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::path::Path;
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use siding_members::{Calendar, Level, Progress, Roster, listed};
 use siding_net::{Effort, heads_in};
-use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Snapshot, Week};
+use siding_store::{BlobId, Dependency, NodeId, ScopeId, ScopeSet, Snapshot, Week};
 use siding_tables::{Catalog, Database, from_members, from_store};
 use siding_values::{Error, Result};
 
@@ -25,6 +29,27 @@ pub(crate) struct Ageing {
     /// Held throughout a pass.
     turn: Mutex<()>,
     waits: Mutex<Waits>,
+    unsafe_heads: Mutex<earlier_rows::UnsafeHeads>,
+    write_archive: OnceLock<Box<WriteArchive>>,
+    /// Held throughout `siding.retire`.
+    retiring: Mutex<()>,
+}
+
+/// Writes a file that can be restored to a path that is free, and verifies it. Its second argument may call that off.
+pub type WriteArchive =
+    dyn Fn(&Path, &dyn Fn() -> bool) -> std::result::Result<Archived, String> + Send + Sync;
+
+/// What such a file has: all of a snapshot but some large values.
+pub struct Archived {
+    pub snapshot: Snapshot,
+    pub lacking: HashSet<BlobId>,
+}
+
+impl Ageing {
+    /// `None` while another has it.
+    pub fn archivist(&self) -> Option<(&WriteArchive, MutexGuard<'_, ()>)> {
+        Some((self.write_archive.get()?, self.retiring.try_lock()?))
+    }
 }
 
 /// The regions whose next step was not safe at the last pass.
@@ -47,11 +72,16 @@ pub(crate) struct Outlook<'a> {
     tablets: BTreeMap<ScopeId, Vec<NodeId>>,
     /// The tablets that have yet to hand some region over, each with all that it has held and with its regions now.
     reassigned: Vec<(NodeId, ScopeSet, ScopeSet)>,
-    /// The regions that regional depots hold.
-    depots: BTreeSet<ScopeId>,
+    /// Those of both kinds, with their regions.
+    depots: Vec<(NodeId, ScopeSet)>,
 }
 
 impl Engine {
+    /// Says how `siding.retire` writes its archive. Call it once, before any session begins.
+    pub fn archive_with(&self, write: Box<WriteArchive>) {
+        self.ageing.write_archive.get_or_init(|| write);
+    }
+
     /// Takes the steps that are due, if that falls to this node: it does to the full depot that owns the schema.
     pub fn age_on_time(&self, is_cancelled: &dyn Fn() -> bool) -> Result<()> {
         let store = self.database.store();
@@ -82,6 +112,11 @@ impl Engine {
         self.database.carry_by_new_rules()?;
         if let Some(outlook) = Outlook::of(self)? {
             outlook.take_steps(is_cancelled)?;
+        }
+        if self.database.schema_owner()? == Some(self.database.store().node())
+            && let Some(outlook) = Outlook::of(self)?
+        {
+            outlook.age_earlier_rows(is_cancelled)?;
         }
         Ok(())
     }
@@ -124,6 +159,11 @@ impl Engine {
                 }
             }
             waits.extend(outlook.wait_of_depots(&progress, progress.dropped.plus(1))?);
+            if let Some((week, wait)) = outlook.wait_of_earlier_rows(region)?
+                && (week < Week::of(outlook.now) || [UNSAFE, UNSAFE_ON_DEPOTS].contains(&&*wait))
+            {
+                waits.insert(wait);
+            }
             for wait in waits {
                 regions.entry(wait).or_default().push(name);
             }
@@ -162,10 +202,13 @@ impl<'a> Outlook<'a> {
             directory.census().names.clone(),
             directory.tablets_by_region(),
         );
-        let mut depots = BTreeSet::new();
-        for depot in directory.census().regional_depots() {
-            depots.extend(depot.scopes().names().map(|it| ScopeId::named(it)));
-        }
+        let census = directory.census();
+        let depots = Vec::from_iter(
+            census
+                .depots
+                .iter()
+                .map(|it| (it.node, it.scopes().holdings())),
+        );
         Ok(Some(Self {
             engine,
             stored,
@@ -267,7 +310,9 @@ impl<'a> Outlook<'a> {
 
     /// The last period that regional depots have held for long enough.
     fn due_on_depots(&self, progress: &Progress) -> Week {
-        let is_held = progress.region.is_some_and(|it| self.depots.contains(&it));
+        let mut regional = self.depots.iter().filter(|it| it.1 != ScopeSet::Everything);
+        let is_held =
+            (progress.region).is_some_and(|region| regional.any(|it| it.1.contains(region)));
         let due = self.calendar.due_on_depots(self.now).min(progress.cut_off);
         if is_held { due } else { Week(0) }
     }
