@@ -1,7 +1,7 @@
 """A node that has lost writes to a salvage passes no part of their transactions on, if a depot has them."""
 from rig import answer, case, errors, expected_failure, listed, until
 from steps_region import calls, regional, tablet_of
-from steps_store import READINGS, flip, insert, salvage, tables
+from steps_store import READINGS, insert, salvage, spoil_rows
 from steps_sync import listening
 
 ROWS = 20000
@@ -15,7 +15,7 @@ def lose_some_rows(f, node):
     node.cut()
     node.stop()
     node.start().stop()
-    flip(tables(node)[-1], tables(node)[-1].stat().st_size // 5)
+    spoil_rows(node, 20)
     salvage(f, node)
     left = node.start().one(COUNT)
     f.require(0 < left < ROWS, f"set-up: {left} rows are left")
