@@ -2,6 +2,7 @@
 import time
 
 from rig import by_hand, case, skewed
+from steps_store import READINGS
 from steps_visits import VISITS, load
 
 
@@ -49,3 +50,17 @@ def deleted_value_does_not_reach_a_new_tablet(f):
     f.sync(new)
     new.stop()
     f.expect(not (found := files_with_secret(new)), f"erased: it is in {found}")
+
+
+@case("hole", "PEER-2")
+def vacuum_full_takes_a_bulk_rows_value_from_running_nodes(f):
+    """The value came with 20,000 other rows, so it is in a segment. No sync or chore may keep that file."""
+    rows = f"INSERT INTO readings SELECT i, 1, 0, CASE i WHEN 1 THEN '{SECRET}' ELSE md5(i::text) END FROM generate_series(1, 20000) i"
+    depot, tablet = f.pair(*READINGS, rows, flags=["--history-days", "0", "--collect-every-ms", "100"])
+    f.require(any(name.endswith(".seg") for name in files_with_secret(tablet)), "set-up: no segment has the value")
+    tablet.rows("DELETE FROM readings WHERE id = 1")
+    f.sync()
+    for node in depot, tablet:
+        node.rows("VACUUM FULL")
+        f.expect(not (found := files_with_secret(node)), f"erased: {node.name} has it in {found}")
+    f.agree([depot, tablet], ["SELECT count(*), md5(string_agg(note, '' ORDER BY id)) FROM readings"])
