@@ -53,8 +53,20 @@ These designs were argued and not built, except for the first, which was written
 | --- | --- |
 | A directory in memory from each row to its newest place, as in the trial | It must be rebuilt at each start, copied on write for snapshots, and bounded by forced rewrites. Walking 40 small indexes in step with sorted keys costs as little. |
 | That directory in RocksDB, a key for each window | Scattered updates would again cost a key each to write, ask for and compact, which is half of the gain. |
-| A set in memory of the rows that may be loose | It has to be rebuilt and aged. With few rows left in RocksDB, one forward cursor answers a whole merge. |
 | Graves in segments too | They are few and short-lived, and each collection would have to write markers. |
 | One chore that folds loose rows and rewrites layers together | Folding must catch up with commits, and so holds the turn that merges need. Rewriting alone needs no turn. |
 | Rewriting whole layers in one step | It needs room for a second copy, and a head office's would take many minutes and be lost at a restart. |
 | A file for each thread's range of rows | Up to 128 fsyncs for a merge. Neighbouring ranges share a file instead. |
+
+## Wrong guesses
+
+- **That no filter of loose rows was needed.** With few rows left in RocksDB, one forward cursor was to answer a whole merge. It does in
+  `replay`, whose tablet has done no work. A real one has folded its own week, or was upgraded, and each merge then stepped over those
+  deleted keys twice: 13 of 41 µs a row in one profile. `rocks/loose_filter.rs` reads them once. Even then the cursor cost 2.5 µs
+  between scattered keys, so it is now only for crowded windows.
+- **That only a burst of large merges needs the rewrite put off.** With a link of a quarter of the rate, merges were too small to count as one,
+  and rewriting took 3.7 µs a row. It now waits for three seconds without a new layer, or for 64 layers.
+- **That a layer's marker needs no restating.** The first code asked whether the layer *showed* a row that was written meanwhile. A marker
+  does not, and the merge would have deleted the newer loose key. It was found by reading, and `tests/store/layers.rs` has the case.
+- **That a fold can tell the page cache what it has written,** like any change. Its rows are scattered over a whole table, so that
+  would have dropped all of the table's pages after every 32nd part of it was written.
