@@ -1,6 +1,9 @@
 //! What a node reads back from its folder.
 
-use siding_store::formats::{BucketKind, read_pack, rewrite_history_page, write_pack};
+use siding_store::formats::{
+    BucketKind, read_pack, read_segment_frame, rewrite_history_page, write_pack,
+    write_segment_frames,
+};
 use siding_store::{ColumnId, Document, Error, Record, RowId, RowKey, TableId};
 
 use crate::Target;
@@ -82,6 +85,23 @@ pub const PACKS: Target = Target {
             assert_eq!(read_pack(&pack).unwrap(), records);
         }
         true
+    },
+};
+
+/// A tag, and then a group of a segment's rows, a page of its index or its footer.
+pub const SEGMENTS: Target = Target {
+    name: "segments",
+    seeds: |specimen| {
+        let documents = specimen.documents();
+        let mut records = Vec::from_iter(documents.iter().map(|(_, document)| encode(document)));
+        // A marker, and a record that is compressed.
+        records.extend([Vec::new(), vec![7; 5000]]);
+        let windows = records.chunks(3).chain(records.chunks(64));
+        windows.flat_map(write_segment_frames).collect()
+    },
+    run: |_, input| {
+        let frame = input.split_first();
+        frame.is_some_and(|(tag, contents)| read_segment_frame(*tag, contents))
     },
 };
 

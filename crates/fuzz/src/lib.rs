@@ -40,6 +40,7 @@ pub const TARGETS: &[Target] = &[
     disk::DOCUMENTS,
     disk::DEFINITIONS,
     disk::PACKS,
+    disk::SEGMENTS,
     disk::HISTORY,
     disk::BUCKETS,
 ];

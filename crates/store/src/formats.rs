@@ -8,6 +8,7 @@ use crate::keys;
 use crate::packs::format::{Pack, PackBuilder};
 use crate::packs::{Window, unpack_each};
 use crate::rocks::packed::{Shape, Unpacker};
+pub use crate::segments::for_fuzzers::{read_segment_frame, write_segment_frames};
 
 /// The key of the row in this slot of the first window of a user's table.
 fn row_key(slot: u8) -> impl AsRef<[u8]> {

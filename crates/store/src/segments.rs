@@ -21,6 +21,7 @@ mod encoder;
 mod fetcher;
 pub(crate) mod file;
 pub(crate) mod finger;
+pub(crate) mod for_fuzzers;
 mod frame;
 pub(crate) mod group;
 mod index;

@@ -1,7 +1,7 @@
 //! Reading one table or index of one snapshot, a page at a time.
 //!
-//! What the cache lacks comes from RocksDB: a whole page for the cache if it is welcoming, and otherwise little more than
-//! was asked for. That is kept too if it took long, since it must then have lain among many deleted keys.
+//! What the cache lacks comes from the disk: a whole page for the cache if it is welcoming, and otherwise little more than
+//! was asked for. That is kept too if it lay among many deleted keys, or took so long that it must have.
 
 use std::ops::{Bound, Range};
 use std::sync::Arc;
@@ -24,6 +24,8 @@ use crate::segments::probe::Probe;
 /// How many keys a scan first takes from RocksDB when they are not for the cache. That doubles each time.
 const FIRST_BATCH: usize = 4;
 const SLOW: Duration = Duration::from_micros(300);
+/// What lies behind this many deleted keys or markers is kept, however quickly they were passed.
+const KEPT_SKIPPED_MIN: u64 = 128;
 /// Reading ahead gives up at a run of this many deleted keys.
 const SKIPPED_MAX: u64 = 500;
 /// After so many misses that each follow the last, the next keys are taken to be wanted too.
@@ -482,15 +484,22 @@ impl Reader {
         }
         let began = Instant::now();
         // It is not kept for the next key: it pins every file of the database, and this reader may last as long as a transaction.
-        let mut cursor = match from.bytes().filter(|_| is_one_key) {
-            Some(key) => self
-                .snapshot
-                .entries_with_key(&[&self.prefix[1..], key].concat(), None),
-            None => self.cursor(&from, &limit, 0),
+        let read = |skipped_max| {
+            let mut cursor = match from.bytes().filter(|_| is_one_key) {
+                Some(key) => self
+                    .snapshot
+                    .entries_with_key(&[&self.prefix[1..], key].concat(), None),
+                None => self.cursor(&from, &limit, skipped_max),
+            };
+            let page = self.fill(&mut cursor, from.clone(), limit.clone(), self.batch)?;
+            Ok::<_, Error>((Arc::new(page), cursor.markers_passed()))
         };
-        let page = Arc::new(self.fill(&mut cursor, from, limit, self.batch)?);
+        let (page, is_kept) = match (!is_wanted).then(|| read(KEPT_SKIPPED_MIN)) {
+            Some(Ok((page, markers))) => (page, markers >= KEPT_SKIPPED_MIN),
+            _ => (read(0)?.0, true),
+        };
         self.batch = self.batch.saturating_mul(2);
-        if is_wanted || began.elapsed() > SLOW {
+        if is_kept || began.elapsed() > SLOW {
             self.pages()
                 .admit(&self.space, &page, self.snapshot.version());
         }

@@ -40,6 +40,8 @@ pub(crate) enum Place {
 pub(crate) struct RowMerger {
     pub(crate) layers: LayerCursor,
     ahead: Ahead,
+    /// How many loose markers it has passed.
+    pub(crate) markers: u64,
 }
 
 /// What the cursor over the loose keys is on.
@@ -57,6 +59,7 @@ impl RowMerger {
         Self {
             layers: snapshot.layers().visible_rows(start, end),
             ahead: Ahead::Spent,
+            markers: 0,
         }
     }
 
@@ -81,6 +84,7 @@ impl RowMerger {
                     if loose.current().is_some_and(|(_, value)| value != MARKER) {
                         return Ok(Some((row, Place::Loose)));
                     }
+                    self.markers += 1;
                 }
                 _ => return Ok(layered.map(|row| (row, Place::Layers))),
             }

@@ -390,6 +390,52 @@ fn wrong_bytes_under_a_right_checksum_never_panic() {
     }
 }
 
+/// The rows of `sample.seg`: a pack, a marker, a record by itself and one that is compressed.
+fn sample_rows() -> Rows {
+    let key = |counter| {
+        key_of(RowKey::new(
+            TableId::FIRST_USER,
+            RowId::new(7, 1, counter, ScopeId(1)),
+        ))
+    };
+    let plain = |counter: u8| {
+        [
+            &[1, 26][..],
+            &[0; 17],
+            &[counter],
+            &[0; 8],
+            &[16, 0, 1, counter],
+        ]
+        .concat()
+    };
+    let mut rows = Rows::from_iter((0..20).map(|counter| (key(counter.into()), plain(counter))));
+    rows.extend([
+        (key(20), Vec::new()),
+        (key(700), plain(5)),
+        (key(9000), vec![7; 5000]),
+    ]);
+    rows
+}
+
+/// Never write this file again: folders have segments like it.
+#[test]
+fn a_segment_of_format_12_is_read() {
+    let place = tempfile::tempdir().unwrap();
+    let (rows, bytes) = (sample_rows(), include_bytes!("sample.seg"));
+    let folder = SegmentFolder::open(place.path()).unwrap();
+    let mut segment = write(&folder, 1, &Vec::from_iter(&rows));
+    fs::write(segment.file().path(), bytes).unwrap();
+    let remains = Remains::read(segment.file(), bytes.len() as u64).unwrap();
+    (segment.listing.bytes, segment.listing.seal) = (bytes.len() as u64, remains.seal.unwrap());
+    segment.reader = SegmentReader::new(segment.file().clone(), &segment.listing);
+    segment.reader.verify().unwrap();
+    let layers = Arc::new(Layers::new(vec![segment]));
+    assert_eq!(
+        Rows::from_iter(scan(&layers, START, END, true).unwrap()),
+        rows
+    );
+}
+
 #[test]
 fn another_file_in_a_segments_place_is_noticed() {
     let place = tempfile::tempdir().unwrap();
