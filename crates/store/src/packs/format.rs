@@ -19,27 +19,26 @@ use siding_crdt::bytes::{Reader, put_sized, put_varint};
 use siding_crdt::document::record::{STAMP_PIECES, put_cell_head};
 use siding_crdt::{ColumnId, Record, RowId};
 use siding_disk::{Error, Result};
+use smallvec::SmallVec;
 
 use crate::packs::{ROW_KEY_LEN, WINDOW_KEY_LEN, WINDOW_ROWS, Window};
 
-/// A longer record stays loose. It would gain little, and would make its neighbours slow to look up.
+/// A longer record is stored by itself. It would gain little, and would make its neighbours slow to look up.
 const RECORD_BYTES_MAX: usize = 512;
 /// In place of a tag, for a row that has no cell in the column.
 const ABSENT: u8 = u8::MAX;
 
 const _: () = assert!(RECORD_BYTES_MAX * WINDOW_ROWS as usize <= u16::MAX as usize);
 
-/// Whether a record is short and plain enough to go into a pack.
-pub(crate) fn is_packable(record: &[u8]) -> bool {
-    (1..=RECORD_BYTES_MAX).contains(&record.len()) && Record(record).pieces().is_some()
-}
+/// One for each row.
+type Pieces<'a> = SmallVec<[&'a [u8]; WINDOW_ROWS as usize]>;
 
 /// Gathers the rows of one window.
 #[derive(Default)]
 pub(crate) struct PackBuilder<'a> {
     slots: u64,
-    birthmarks: Vec<&'a [u8]>,
-    stamps: [Vec<&'a [u8]>; STAMP_PIECES],
+    birthmarks: Pieces<'a>,
+    stamps: [Pieces<'a>; STAMP_PIECES],
     /// In the order of their ids. Each has a tag and a value for every row so far.
     columns: Vec<ColumnBuilder<'a>>,
 }
@@ -51,14 +50,14 @@ struct ColumnBuilder<'a> {
 }
 
 impl<'a> PackBuilder<'a> {
-    /// Adds a row whose key is greater than the last one's. False if it has to stay loose.
+    /// Adds a row whose key is greater than the last one's. False if it cannot be packed.
     pub(crate) fn add(&mut self, key: &'a [u8], record: &'a [u8]) -> bool {
         let slot = slot_of(key);
         // Two ids can differ in their birthmarks alone.
         if self.slots >> slot != 0 || !(1..=RECORD_BYTES_MAX).contains(&record.len()) {
             return false;
         }
-        let Some(pieces) = Record(record).pieces() else {
+        let Some(pieces) = &Record(record).pieces() else {
             return false;
         };
         let row = self.birthmarks.len();
@@ -67,6 +66,8 @@ impl<'a> PackBuilder<'a> {
         for (field, piece) in self.stamps.iter_mut().zip(pieces.stamps) {
             field.push(piece);
         }
+        self.columns
+            .reserve(pieces.cells.len().saturating_sub(self.columns.len()));
         let mut place = 0;
         for &(id, tag, value) in &pieces.cells {
             while self.columns.get(place).is_some_and(|column| column.id < id) {
@@ -167,7 +168,27 @@ fn put_field(out: &mut Vec<u8>, pieces: &[&[u8]], form: Form) {
         }
     }
     for piece in pieces {
-        out.extend_from_slice(&piece[prefix..piece.len() - suffix]);
+        put_short(out, &piece[prefix..piece.len() - suffix]);
+    }
+}
+
+/// Appends a piece. Most are a few bytes, for which two moves that overlap are quicker than a call.
+#[inline(always)]
+fn put_short(out: &mut Vec<u8>, piece: &[u8]) {
+    #[inline(always)]
+    fn put_ends<const N: usize>(out: &mut Vec<u8>, piece: &[u8]) {
+        let end = out.len() + piece.len();
+        out.extend_from_slice(&piece[..N]);
+        out.truncate(end - N);
+        out.extend_from_slice(&piece[piece.len() - N..]);
+    }
+    match piece.len() {
+        0 => {}
+        1 => out.push(piece[0]),
+        2..4 => put_ends::<2>(out, piece),
+        4..8 => put_ends::<4>(out, piece),
+        8..=16 => put_ends::<8>(out, piece),
+        _ => out.extend_from_slice(piece),
     }
 }
 
@@ -304,36 +325,7 @@ fn damaged() -> Error {
     Error::damaged("a pack of rows")
 }
 
-/// The counters of a window for which its pack has a row.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Slots(u64);
-
-impl Slots {
-    pub(crate) fn of(pack: &[u8]) -> Result<Self> {
-        Reader(pack).u64().map(Self).ok_or_else(damaged)
-    }
-
-    pub(crate) fn count(self) -> usize {
-        self.0.count_ones() as usize
-    }
-
-    /// Whether the pack has the row with this key, or another with its counter.
-    pub(crate) fn has(self, key: &[u8]) -> bool {
-        self.0 & 1 << slot_of(key) != 0
-    }
-}
-
-/// How many rows a pack has.
-pub(crate) fn count_rows(pack: &[u8]) -> usize {
-    Slots::of(pack).map_or(0, Slots::count)
-}
-
-/// False only if the pack is sure not to have the row with this key.
-pub(crate) fn may_have(pack: &[u8], key: &[u8]) -> bool {
-    Slots::of(pack).ok().is_none_or(|slots| slots.has(key))
-}
-
-fn read_directory(window: Window, bytes: &[u8]) -> Option<Directory> {
+fn read_directory(first_row: RowId, bytes: &[u8]) -> Option<Directory> {
     let (mut reader, length) = (Reader(bytes), u32::try_from(bytes.len()).ok()?);
     let slots = reader.u64()?;
     let rows = slots.count_ones() as usize;
@@ -351,7 +343,7 @@ fn read_directory(window: Window, bytes: &[u8]) -> Option<Directory> {
         });
     }
     Some(Directory {
-        first_row: window.first_row(),
+        first_row,
         slots,
         birthmarks,
         stamps,
@@ -361,8 +353,18 @@ fn read_directory(window: Window, bytes: &[u8]) -> Option<Directory> {
 
 impl<B: AsRef<[u8]>> Pack<B> {
     pub(crate) fn new(window: Window, bytes: B) -> Result<Self> {
-        let directory = read_directory(window, bytes.as_ref()).ok_or_else(damaged)?;
+        Self::starting_at(window.first_row(), bytes)
+    }
+
+    /// Of the window whose least id is `first_row`.
+    pub(crate) fn starting_at(first_row: RowId, bytes: B) -> Result<Self> {
+        let directory = read_directory(first_row, bytes.as_ref()).ok_or_else(damaged)?;
         Ok(Self { bytes, directory })
+    }
+
+    /// A bit for each counter that has a row.
+    pub(crate) fn slots(&self) -> u64 {
+        self.directory.slots
     }
 
     /// Appends the ids of its rows to `ids`, in order.
@@ -380,23 +382,53 @@ impl<B: AsRef<[u8]>> Pack<B> {
         Ok(())
     }
 
-    /// The row of the pack's window that has this key.
-    pub(crate) fn find(&self, key: &[u8]) -> Result<Option<PackedRow<'_>>> {
-        let (slots, bit) = (self.directory.slots, 1 << slot_of(key));
-        if slots & bit == 0 {
-            return Ok(None);
-        }
-        let row = self.row((slots & (bit - 1)).count_ones() as usize);
-        let birthmark = self.directory.birthmarks.whole(row.bytes, row.number);
-        Ok((*birthmark.ok_or_else(damaged)? == key[WINDOW_KEY_LEN..]).then_some(row))
-    }
-
     #[inline]
     pub(crate) fn row(&self, number: usize) -> PackedRow<'_> {
         PackedRow {
             bytes: self.bytes.as_ref(),
             directory: &self.directory,
             number,
+        }
+    }
+}
+
+/// A row, as it lies on disk.
+#[derive(Clone, Copy)]
+pub enum StoredRow<'a> {
+    /// As a record of its own.
+    Loose(Record<'a>),
+    /// In a pack with its neighbours.
+    Packed(PackedRow<'a>),
+}
+
+impl<'a> StoredRow<'a> {
+    /// The bytes of the row's [`Record`].
+    pub fn to_record(self) -> Result<Vec<u8>> {
+        let mut record = Vec::with_capacity(256);
+        self.put_record(&mut record)?;
+        Ok(record)
+    }
+
+    /// Appends those to `out`.
+    #[inline]
+    pub(crate) fn put_record(self, out: &mut Vec<u8>) -> Result<()> {
+        match self {
+            Self::Loose(record) => out.extend_from_slice(record.0),
+            Self::Packed(row) => row.put_record(out)?,
+        }
+        Ok(())
+    }
+
+    /// The record, which may have to be put together in `buffer`.
+    #[inline]
+    pub(crate) fn record(self, buffer: &'a mut Vec<u8>) -> Result<Record<'a>> {
+        match self {
+            Self::Loose(record) => Ok(record),
+            Self::Packed(row) => {
+                buffer.clear();
+                row.put_record(buffer)?;
+                Ok(Record(buffer))
+            }
         }
     }
 }
@@ -504,7 +536,8 @@ mod tests {
     }
 
     #[test]
-    fn a_record_that_would_not_come_back_byte_for_byte_stays_loose() {
+    fn a_record_that_would_not_come_back_byte_for_byte_is_not_packed() {
+        let is_packable = |record: &[u8]| PackBuilder::default().add(&[0; ROW_KEY_LEN], record);
         let stamps = [&[1, 26][..], &[0; 26]].concat();
         assert!(is_packable(&[&stamps[..], &[4, 0, 0]].concat()));
         assert!(!is_packable(&[&stamps[..], &[0x84, 0, 0, 0]].concat()));
@@ -513,16 +546,13 @@ mod tests {
     proptest! {
         #[test]
         fn a_pack_gives_back_the_very_bytes_of_its_rows(mut rows in rows()) {
-            let all = rows.clone();
             let Some((window, bytes)) = pack(&mut rows) else { return Ok(()) };
             let (pack, mut ids) = (Pack::new(window, bytes).unwrap(), Vec::new());
             pack.list_ids(&mut ids).unwrap();
             let key = |id| keys::row(keys::DOCUMENT, RowKey::new(TableId::FIRST_USER, id));
             prop_assert!(ids.into_iter().map(key).eq(rows.keys().copied()));
-            for (key, record) in &all {
-                let found = pack.find(key).unwrap();
-                prop_assert_eq!(found.is_some(), rows.contains_key(key));
-                let Some(row) = found else { continue };
+            for (number, record) in rows.values().enumerate() {
+                let row = pack.row(number);
                 let mut unpacked = Vec::new();
                 row.put_record(&mut unpacked).unwrap();
                 prop_assert_eq!(&unpacked, record);
@@ -541,12 +571,9 @@ mod tests {
             bytes.truncate(if cut { at } else { bytes.len() });
             let Ok(pack) = Pack::new(window, &bytes) else { return Ok(()) };
             _ = pack.list_ids(&mut Vec::new());
-            for number in 0..count_rows(&bytes) {
+            for number in 0..pack.slots().count_ones() as usize {
                 _ = pack.row(number).put_record(&mut Vec::new());
                 _ = pack.row(number).value(ColumnId::FIRST_USER, &mut 0);
-            }
-            for key in rows.keys() {
-                _ = pack.find(key);
             }
         }
     }
