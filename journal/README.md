@@ -28,6 +28,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Sums, groups, duplicates and local tables](merge-policies.md)
 - [The storage engine](storage-engine.md)
 - [How rows lie on disk: packs](row-layout.md)
+- [Bulk rows outside RocksDB: segments](segments.md)
 - [Publishing without a stall](publishing.md)
 - [One pipeline in the store's write path](write-pipeline.md)
 - [A cache of key ranges above RocksDB](page-cache.md)
@@ -43,6 +44,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A delete ends only what it saw](what-a-delete-saw.md)
 - [What a backup and a salvage carry over](own-records.md)
 - [A damaged file](damage.md)
+- [Crashes and damage among segments, and their upgrade](segment-faults.md)
 - [Which heads a salvage keeps, and what a collected row leaves](salvaged-heads.md)
 - [What a salvage lists, and when an entry goes](listed-losses.md)
 - [Syncing with a full disk](full-disk.md)
@@ -71,6 +73,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Moving a tablet to another region](reassigning.md)
 - [A depot gives a scope up](scopes-and-safety.md)
 - [Ageing by periods](ageing.md)
+- [Rows from before a rule, and retiring](earlier-rows-and-retiring.md)
 - [Syncing with 0.6.0](syncing-with-0.6.md)
 - [A backlog that shows in steps](steps.md)
 - [The waits of one tablet's return](return.md)

@@ -59,6 +59,10 @@ impl Shared {
         self.current.read().clone()
     }
 
+    pub(crate) fn segment_bytes(&self) -> u64 {
+        self.engine.segment_bytes(&self.options)
+    }
+
     /// Waits until no change of any size is under way, and keeps new ones from starting.
     pub(crate) fn lock_all(&self) -> ([MutexGuard<'_, ()>; 2], MutexGuard<'_, CommitLock>) {
         let turns = [self.large_turn.lock(), self.medium_turn.lock()];
