@@ -81,7 +81,7 @@ Only a change of the rules or the keys reads whole tables. A dump needs that, si
 so the open defect could not be updated (BALLAST-2). To test `unless` there would still have closed its inspection and its comments. So tablets refuse only the rows that nothing could keep. Closing only saves waits.
 
 **The only copy stays in sight.** The same check had an overdue tablet hear of a cut-off from a mate. It hid the period, and with it an open defect that no other node had (BALLAST-1). It now waits for a depot. A tablet
-that has delivered such work still drops it before the head office has carried it. To end that, it would have to judge the period as the head office does, and be sent the rest of it although it is overdue.
+that reaches one [carries its own inserts](bugs/ballast-1-undelivered-open-work-is-hidden.md#once-it-has-delivered) before it hides the period.
 
 **Not done.** A carried row still has a signature of its own, which was most of the study's 144 bytes.
 

@@ -10,7 +10,7 @@
 
 **Fix.** A tablet that reaches no depot goes on showing the periods in which it has undelivered work. Once it has delivered that, the row can still be missing until the head office has carried it. [Ageing](../ageing.md) has the reasons.
 
-## What is left
+## Once it has delivered
 
 There are three forms, and ageing's promise covers two of them.
 
@@ -18,12 +18,17 @@ There are three forms, and ageing's promise covers two of them.
 | --- | --- | --- |
 | Reopens a row whose period is then cut off | The row has aged, and "comes back within 60 s of the head office's learning of it". | Just that: `aged_row_that_was_reopened_offline_comes_back_once_the_head_office_has_heard`. |
 | Refers to such a row | The same. | The same. |
-| Inserts an open row, and stays away until its period is cut off, which takes `keep` and a week or more | "A row stays while `unless` holds." This one was never closed, so it has not aged. | **A bug.** The tablet hides the period to take its depot's batch. `work_that_was_opened_offline_stays_while_the_head_office_is_down` is expected to fail. |
+| Inserts an open row, and stays away until its period is cut off, which takes `keep` and a week or more | "A row stays while `unless` holds." This one was never closed, so it has not aged. | The tablet hid the period to take its depot's batch, which was a bug. It now carries the row first: `work_that_was_opened_offline_stays_while_the_head_office_is_down`. |
 
 Our first form of that case passed: with no other node's work in the period nothing is held back, and the tablet goes on showing it until it is safe.
 
-| option (all only reasoned about) | what is wrong with it |
+| option (all but the last only reasoned about) | verdict |
 | --- | --- |
 | Show the period until a full depot has judged the tablet's work there | An overdue tablet is not sent the period, so it would take nothing of its region while the head office is down. To send it needs a right that the cut-off has ended. |
 | Regional depots carry rows that have aged | The gap is then seconds, whatever the head office does, but it is still there. |
-| The tablet carries its own rows before it hides the period | No gap. But it must tell undelivered rows from those that a mate has closed since, or it brings closed work back to the whole crew. That is lost once it has delivered, so it needs a record of its own. The most promising. |
+| **The tablet carries its own rows before it hides the period** | Chosen (`tables/src/database/carrying/own_inserts.rs`). It judges only rows that it inserted since it was last in sync with a depot. Any other may have been closed by a mate, and would come back to the whole crew. |
+
+The first version carried nothing: the tablet acts on a cut-off that is still in a held batch, so its stored calendar does not have it. The head office may carry the same row at the same time, as two depots may.
+
+**Still open.** Work that the tablet had delivered counts as seen. If only a regional depot had it at the cut-off, it leaves until the head office has heard: `open_work_stays_that_only_a_regional_depot_had_at_the_cut_off` is expected to fail.
+That takes a region that is out of the head office's reach for `keep` and a week. By reading, the same goes for a tablet that is restarted between its delivery and hearing of the cut-off, and for one that holds no open period.

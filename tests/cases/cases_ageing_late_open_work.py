@@ -1,5 +1,5 @@
-"""A tablet that has missed a cut-off delivers open work to a regional depot, while the head office is down."""
-from cases_ageing_open_work import RULES, SCHEMA, work
+"""Open work that the head office had not seen when it cut the period off."""
+from cases_ageing_open_work import ROWS, RULES, SCHEMA, work
 from rig import answer, case, expected_failure, until
 from steps_ageing import Calendar
 from steps_sync import comes_to, leave
@@ -7,43 +7,96 @@ from steps_sync import comes_to, leave
 DEFECTS = "SELECT id FROM defects ORDER BY id"
 
 
-def return_while_the_office_is_down(f, before, offline):
+def go_away(f, before, offline, meanwhile=()):
     clock = Calendar(f)
-    office = clock.office(*SCHEMA, *RULES, *before)
+    office = clock.office(*SCHEMA, *RULES)
     east = clock.add("east", [office], (3,), is_depot=True)
-    tablet = clock.add("tablet", [east], (3,))
+    tablet, mate = (clock.add(name, [east], (3,)) for name in ("tablet", "mate"))
+    tablet.run(before)
     f.settle()
     leave(tablet, east)
+    clock.pass_days(1)
     tablet.run(offline)
     # The tablet is not sent this period any more, so it must hide that to take the half in the region.
-    east.rows(f"{work(2)}; INSERT INTO bans VALUES (1, 3)")
+    east.run([f"{work(2)}; INSERT INTO bans VALUES (1, 3)", *meanwhile])
     for days in 35, 15:
         clock.pass_days(days)
-        clock.age(office, east)
+        clock.age(office, east, mate)
     east.rows(work(9))
-    office.stop()
+    return office, east, tablet, mate
+
+
+def returns(f, tablet, keeps=()):
+    """It is watched until it has the new work and has let the old go. It must show the defects that it `keeps` throughout."""
     tablet.heal(), tablet.stop(), tablet.start()
-    comes_to(f, "set-up", tablet, "SELECT id FROM defects WHERE id = 9", [("9",)])
-    tablet.rows("SELECT siding.age_now()")
-    return office, east, tablet
+
+    def is_back():
+        shown = {key for key, in tablet.rows("SELECT id FROM defects")}
+        f.require(shown >= set(keeps), f"stays: the tablet has {shown}")
+        return 9 in shown and 3 not in shown
+    f.require(until(is_back, 60, 0.01), f"set-up: the tablet has {answer(tablet, DEFECTS)}")
+    until(lambda: not is_back(), 2, 0.01)
 
 
-def comes_back(f, office, east, tablet):
-    office.start()
-    east.rows("SELECT siding.sync_now()")
-    comes_to(f, "delivered", office, "SELECT id FROM defects WHERE closed_at IS NULL", [("1",)])
-    comes_to(f, "comes-back", tablet, DEFECTS, [("1",), ("9",)], 60)
+def all_agree(f, office, east, *tablets, rows):
+    if office.proc.poll() is not None:
+        office.start()
+        east.rows("SELECT siding.sync_now()")
+    f.sync()
+    for node in tablets:
+        comes_to(f, "carried", node, ROWS, [rows], 60)
 
 
 @case("held", "BALLAST-1")
 def aged_row_that_was_reopened_offline_comes_back_once_the_head_office_has_heard(f):
-    comes_back(f, *return_while_the_office_is_down(f, [work(1)], ["UPDATE defects SET closed_at = NULL"]))
+    office, *others = go_away(f, [work(1)], ["UPDATE defects SET closed_at = NULL", work(3)])
+    office.stop()
+    returns(f, others[1])
+    all_agree(f, office, *others, rows=("19", "19", "9", "19", "19"))
+
+
+@case("wrong", "BALLAST-1")
+def work_that_was_opened_offline_stays_while_the_head_office_is_down(f):
+    office, east, tablet, mate = go_away(f, [], [work(1, is_open=True), work(3)])
+    office.stop()
+    returns(f, tablet, keeps=[1])
+    tablet.rows("UPDATE defects SET note = 'worse' WHERE id = 1")
+    comes_to(f, "reaches", mate, "SELECT note FROM defects WHERE id = 1", [("worse",)])
+    all_agree(f, office, east, tablet, mate, rows=("19", "19", "9", "19", "19"))
+
+
+@case("wrong", "BALLAST-1")
+def work_that_was_opened_offline_stays_while_the_head_office_carries_it_too(f):
+    """A defect that the tablet had delivered, and that has been closed since, does not come back."""
+    office, *others = go_away(f, [work(4, is_open=True)], [work(1, is_open=True), work(3)], ["UPDATE defects SET closed_at = now() WHERE id = 4"])
+    returns(f, others[1], keeps=[1])
+    all_agree(f, office, *others, rows=("19", "19", "9", "19", "19"))
 
 
 @expected_failure
 @case("wrong", "BALLAST-1")
-def work_that_was_opened_offline_stays_while_the_head_office_is_down(f):
-    office, east, tablet = return_while_the_office_is_down(f, [], [work(1, is_open=True)])
-    is_gone = until(lambda: not tablet.rows("SELECT FROM defects WHERE id = 1"), 5)
-    f.expect(not is_gone, f"stays: the tablet has {answer(tablet, DEFECTS)}")
-    comes_back(f, office, east, tablet)
+def open_work_stays_that_only_a_regional_depot_had_at_the_cut_off(f):
+    """The head office has not heard from the region for seven weeks. The cut-off reaches the region, and the link fails again."""
+    clock = Calendar(f)
+    office = clock.office(*SCHEMA, *RULES)
+    east = clock.add("east", [office], (3,), is_depot=True)
+    west = clock.add("west", [office, east], (3,), is_depot=True)
+    courier = clock.add("courier", [office, east], (7,))
+    tablet = clock.add("tablet", [east], (3,))
+    f.settle()
+    for node in east, west, courier:
+        node.links["office"].cut()
+    courier.stop()
+    tablet.rows(work(1, is_open=True))
+    f.sync(tablet)
+    for days in 35, 15:
+        clock.pass_days(days)
+        clock.age(office)
+    tablet.stop(), tablet.start()
+    courier.links["east"].cut(), courier.links["office"].heal()
+    office.rows("CREATE TABLE marker (n int)")
+    comes_to(f, "set-up", courier.start(), "TABLE marker", [])
+    office.stop()
+    courier.heal(), courier.stop(), courier.start()
+    comes_to(f, "set-up", east, "TABLE marker", [])
+    f.expect(not until(lambda: not tablet.rows(DEFECTS), 15), "stays: the tablet has let it go")

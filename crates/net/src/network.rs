@@ -499,6 +499,12 @@ impl Network {
         self.node.clock_lag()
     }
 
+    /// Says how this node, if it is a tablet, keeps its own open work out of the periods that it lets go. It lets none go until then.
+    pub fn carry_own_inserts_by(&self, carry: crate::fleet::leaving::CarryOwnInserts) {
+        _ = self.node.authority.leaving.carry_own_inserts.set(carry);
+        self.node.wakers.review.notify_one();
+    }
+
     /// All that this depot has, oldest first.
     pub fn events(&self) -> Result<Vec<Event>> {
         office::events::stored(&self.node.store)

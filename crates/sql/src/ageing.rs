@@ -51,6 +51,19 @@ pub(crate) struct Outlook<'a> {
     depots: BTreeSet<ScopeId>,
 }
 
+pub(crate) fn start(engine: &Engine) {
+    let database = std::sync::Arc::downgrade(&engine.database);
+    let carry = move |periods: &BTreeSet<ScopeId>, since| {
+        if let Some(Err(error)) = database
+            .upgrade()
+            .map(|it| it.carry_own_inserts(periods, since))
+        {
+            tracing::warn!(%error, hint = "the head office brings it back", "could not keep this tablet's open work as its period leaves");
+        }
+    };
+    engine.network.carry_own_inserts_by(Box::new(carry));
+}
+
 impl Engine {
     /// Takes the steps that are due, if that falls to this node: it does to the full depot that owns the schema.
     pub fn age_on_time(&self, is_cancelled: &dyn Fn() -> bool) -> Result<()> {

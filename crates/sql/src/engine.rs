@@ -83,6 +83,7 @@ impl Engine {
         engine
             .database
             .start_upkeep(Arc::new(Unattended::new(Arc::downgrade(&engine))))?;
+        crate::ageing::start(&engine);
         crate::merges::announce(&engine);
         crate::roles::upkeep::start(&engine);
         Ok(engine)

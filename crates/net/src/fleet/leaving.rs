@@ -9,10 +9,11 @@
 //! Nothing lingers on a tablet that is overdue. Nor does it once a batch has been held back for a while with no depot in reach that
 //! could send the rest: its sender may be a mate that has dropped the period. But a tablet that reaches no depot goes on
 //! showing its periods while it has work there that no depot has, since that may be open work which nobody else can carry.
+//! Once it hears a depot, it carries such work itself before it hides anything.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use std::time::{Duration, Instant};
 
@@ -34,6 +35,9 @@ const HOLD_PATIENCE: Duration = Duration::from_secs(5);
 /// How long `siding.age_now()` waits for a drop.
 const DROP_PATIENCE: Duration = Duration::from_secs(60);
 
+/// A commit's rows have a time that can be this much earlier than the commit's.
+const COMMIT_MICROS: u64 = 10_000_000;
+
 /// What a tablet has decided about its periods in this run.
 #[derive(Default)]
 pub(crate) struct Leaving {
@@ -43,13 +47,21 @@ pub(crate) struct Leaving {
     may_hide: AtomicBool,
     /// Held throughout a review.
     rest: Mutex<Option<Rest>>,
+    /// In microseconds. A depot had this tablet's earlier work, and had told it of every cut-off so far.
+    away_since: AtomicU64,
+    pub carry_own_inserts: OnceLock<CarryOwnInserts>,
 }
+
+/// Takes out of some periods the rows that must stay, and that this node has inserted since a time.
+pub type CarryOwnInserts = Box<dyn Fn(&BTreeSet<ScopeId>, u64) + Send + Sync>;
 
 #[derive(Default)]
 struct Periods {
     /// Those that linger no more.
     let_go: BTreeSet<ScopeId>,
     safe: BTreeSet<ScopeId>,
+    /// Those from which this node's own inserts have been carried.
+    judged: BTreeSet<ScopeId>,
 }
 
 /// A batch is held back.
@@ -124,6 +136,9 @@ impl Leaving {
 
 pub(crate) async fn keep_ageing(node: Arc<Node>) {
     let mut reviews = node.wakers.reviewed.subscribe();
+    let unsynced = node.store.unsynced(&|it| node.is_depot(it));
+    let since = unsynced.map_or_else(|| (node.store.options().clock)(), |it| it.oldest_time);
+    (node.authority.leaving.away_since).store(since, Ordering::Relaxed);
     loop {
         let mut may_retry = false;
         if node.store.snapshot().row_count(siding_members::CALENDAR) > 0
@@ -172,6 +187,11 @@ pub(crate) fn age_now(node: &Arc<Node>, is_cancelled: &dyn Fn() -> bool) -> Resu
 fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool> {
     let leaving = &node.authority.leaving;
     let mut rest = leaving.rest.lock();
+    // Before the snapshot is taken, so that it has every cut-off that came with this sync.
+    let now = (node.store.options().clock)();
+    let is_back = hears_depot(node)
+        && is_idle(node)
+        && node.store.unsynced(&|it| node.is_depot(it)).is_none();
     let snapshot = node.store.snapshot();
     let roster = Roster::new(&snapshot);
     let own = node.authority.member(node.id);
@@ -190,6 +210,7 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
     let mut periods = leaving.periods.lock();
     periods.let_go.retain(|it| past.contains(it));
     periods.safe.retain(|it| past.contains(it));
+    periods.judged.retain(|it| past.contains(it));
     let doubtful = &past - &periods.safe;
     drop(periods);
     let is_salvaging = is_catching_up && snapshot.replacement()? != 0;
@@ -197,8 +218,14 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
         node.store
             .has_unsynced_outside(&own.holdings, &|it| node.is_depot(it))
     };
-    let may_hide =
-        !past.is_empty() && (is_depot || is_salvaging || hears_depot(node) || !is_undelivered());
+    let may_hide = !past.is_empty()
+        && (is_depot
+            || is_salvaging
+            || ((hears_depot(node) || !is_undelivered())
+                && carry_own_inserts(node, &past, &snapshot)));
+    if is_back && (may_hide || past.is_empty()) {
+        leaving.away_since.store(now, Ordering::Relaxed);
+    }
     if leaving.may_hide.swap(may_hide, Ordering::Relaxed) != may_hide {
         node.wakers.wake_all();
     }
@@ -251,6 +278,21 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
     }
     node.wakers.wake_all();
     Ok(!is_unchanged)
+}
+
+/// Tells whether that has been done for all of the `past` periods, which it cannot be while the node is still starting.
+fn carry_own_inserts(node: &Node, past: &BTreeSet<ScopeId>, snapshot: &Snapshot) -> bool {
+    let leaving = &node.authority.leaving;
+    let Some(carry) = leaving.carry_own_inserts.get() else {
+        return false;
+    };
+    let unjudged = &(past - snapshot.hidden_scopes()) - &leaving.periods.lock().judged;
+    if !unjudged.is_empty() {
+        let since = leaving.away_since.load(Ordering::Relaxed);
+        carry(&unjudged, since.saturating_sub(COMMIT_MICROS));
+        leaving.periods.lock().judged.extend(unjudged);
+    }
+    true
 }
 
 fn answer(node: &Node, own: &Member, snapshot: &Snapshot, calendar: &Calendar) -> Result<()> {

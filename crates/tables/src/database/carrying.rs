@@ -9,6 +9,8 @@
 //! - Every full depot looks at the rows that its merges and clients have written, by their notes. That brings aged rows back.
 //! - The head office looks through whole tables once the rules or the foreign keys have changed.
 
+mod own_inserts;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -192,10 +194,15 @@ struct Carrier<'a> {
 impl<'a> Carrier<'a> {
     /// `None` if nothing ages, or this node is no full depot.
     fn new(store: &Store, snapshot: &'a Snapshot) -> Result<Option<Self>> {
+        if *snapshot.stored.holdings() != ScopeSet::Everything {
+            return Ok(None);
+        }
+        Self::on_any_node(store, snapshot)
+    }
+
+    fn on_any_node(store: &Store, snapshot: &'a Snapshot) -> Result<Option<Self>> {
         let (stored, catalog) = (&snapshot.stored, snapshot.catalog());
-        if *stored.holdings() != ScopeSet::Everything
-            || catalog.tables().all(|it| it.retention.is_none())
-        {
+        if catalog.tables().all(|it| it.retention.is_none()) {
             return Ok(None);
         }
         let Some(calendar) = Roster::new(stored).calendar().map_err(from_members)? else {
