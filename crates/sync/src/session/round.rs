@@ -20,6 +20,7 @@ use crate::gc::collector::EpochAnnouncer;
 use crate::proto::message::{Body, Terms};
 use crate::reconcile::audit::Audit;
 use crate::reconcile::hand_over::{self, HandOver};
+use crate::reconcile::quarters;
 use crate::reconcile::reconciler::{Point, Reconciler, Turn};
 use crate::reconcile::sets::{HeadSet, SharedSnapshot, head_point, is_within};
 use crate::reconcile::takeovers::{ScopeDrop, Word};
@@ -165,6 +166,7 @@ pub(crate) struct RoundSetting {
     pub peer: NodeId,
     pub permissions: Permissions,
     pub level: Level,
+    pub peers_run: u64,
     /// The enabled features that the peer is too old for. With any, it is sent nothing.
     pub withheld_for: Vec<Feature>,
     pub follows: bool,
@@ -181,6 +183,7 @@ pub(crate) struct RoundSetting {
     pub retained: Arc<Retained>,
     /// Whether the connection has had no round yet, so that an earlier one may not have timed out.
     pub is_first: bool,
+    pub is_silent: bool,
 }
 
 pub(crate) struct Round {
@@ -246,9 +249,16 @@ impl Round {
         let will_trim = !is_alone
             && permissions.peer_reads == ScopeSet::Everything
             && setbacks.doubted.is_empty();
-        let mut receiver = Receiver::new(replica.clone(), *peer, reads.clone(), inbox_view.epoch);
+        let mut receiver = Receiver::new(
+            replica.clone(),
+            (*peer, setting.level),
+            reads.clone(),
+            inbox_view.epoch,
+        );
         let mut resumed = None;
+        // No other peer could go on from a transfer that a silent one had claimed.
         if setting.has_room
+            && !setting.is_silent
             && let Some(transfer) = resume::choose(&inbox_view, *peer, &reads, setting.is_first)?
         {
             resumed = resume::claim(&replica.inbox, transfer, now);
@@ -394,6 +404,10 @@ impl Round {
                 let scopes = self.scopes.intersection(&self.setting.permissions.reads);
                 return hand_over::examine(&snapshot, &scopes, &blocks).map(Some);
             }
+            (Body::Quarters(quarters), _) => {
+                let scopes = self.scopes.intersection(&self.setting.permissions.reads);
+                return quarters::examine(&snapshot, &scopes, &quarters).map(Some);
+            }
             (Body::Differing { indices }, Some(sender)) => {
                 let hand_over = self.hand_over.as_mut().ok_or(OUT_OF_TURN)?;
                 if let Some(repair) = hand_over.receive_differing(&indices)? {
@@ -525,13 +539,12 @@ impl Round {
                 ..
             } = &self.setting;
             if permissions.may_hand_over && has_room && self.setting.has_room {
-                let bookmark = replica.schedule.lock().bookmark;
                 self.hand_over = HandOver::plan(
                     &opening.compared,
                     &opening.peer_applies,
                     &permissions.keep,
-                    *peer,
-                    bookmark,
+                    ((*peer, self.setting.peers_run), self.setting.level),
+                    replica.bookmark.get(),
                 )?;
             }
             self.courier.open(replica, *peer, &opening);
@@ -766,9 +779,11 @@ impl Round {
             return Ok(None);
         };
         let (replica, is_complete) = (&self.setting.replica, hand_over.is_complete());
-        replica.schedule.lock().bookmark = (!is_complete).then_some(hand_over.bookmark);
+        replica
+            .bookmark
+            .set((!is_complete).then_some(hand_over.bookmark));
         if !is_complete {
-            return hand_over.next_inventory();
+            return hand_over.next_question((replica.store.options().clock)());
         }
         let mut to_hide = BTreeSet::new();
         if !self.setting.permissions.is_peer_trusted
