@@ -8,6 +8,7 @@
 
 mod additions;
 mod aggregate;
+mod answers;
 mod buffer;
 mod common;
 mod effects;
@@ -78,13 +79,14 @@ trait Operator<'p> {
     }
 
     /// After [`Self::open`], has a hash join use its table among these, which it builds if that is missing.
+    /// False if the table shows that there will be no rows.
     fn share_table(
         &mut self,
         _: &mut join::Tables,
         _: &Run<'_, 'p>,
         _: &mut [Value],
-    ) -> Result<()> {
-        Ok(())
+    ) -> Result<bool> {
+        Ok(true)
     }
 }
 
@@ -104,6 +106,7 @@ struct Shared<'p> {
     rounds: RefCell<BTreeMap<i64, Rc<Buffer>>>,
     generations: Cell<i64>,
     virtual_rows: RefCell<BTreeMap<Oid, Arc<Vec<Vec<Value>>>>>,
+    opened_virtual: RefCell<std::collections::BTreeSet<Oid>>,
     effects: RefCell<Option<effects::Effects>>,
     /// How many rows the statement itself, as opposed to its WITH clause, has written.
     written: Cell<u64>,
@@ -214,6 +217,7 @@ impl<'p> Shared<'p> {
             rounds: RefCell::default(),
             generations: Cell::new(0),
             virtual_rows: RefCell::default(),
+            opened_virtual: RefCell::default(),
             effects: RefCell::new(None),
             written: Cell::new(0),
             measurements: None,
