@@ -3,8 +3,7 @@ import os
 import shutil
 import time
 
-from steps_store import (READINGS, comes_back, flip, folder_mb, insert, limping_tablet, log, manifest, preloaded, records, salvage,
-                         small_disk, tables)
+from steps_store import READINGS, comes_back, flip, folder_mb, insert, limping_tablet, log, manifest, preloaded, records, salvage, segments, small_disk, spoil_rows, tables
 from steps_sync import CONTROL, back_up, comes_to, listening, restore
 from rig import LAN, Profile, Skip, answer, by_hand, case, connect, expected_failure, listed, until
 
@@ -24,7 +23,7 @@ def mend_without_end(f, depot, other):
     """The depot finds a bad block and sets its database aside. Its link to the other depot then goes."""
     other.cut()
     depot.stop()
-    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 5)
+    spoil_rows(depot, 20)
     depot.start()
     f.require(until(lambda: "is damaged" in log(depot), 30), "set-up: the damage was not found")
     other.heal(Profile(1, 200, 0))
@@ -92,7 +91,7 @@ def stale_watermark_hides_a_deleted_file(f):
     depot, tablet = f.pair(*READINGS)
     tablet.cut()
     watermark = (tablet.dir / "rows" / "WATERMARK").read_bytes()
-    tablet.run([insert(1, 5000), insert(5001, 5010)])
+    tablet.run([insert(1, 50000), insert(50001, 50010)])
     tablet.kill()
     (tablet.dir / "rows" / "WATERMARK").write_bytes(watermark)
     tables(tablet)[-1].unlink()
@@ -100,7 +99,7 @@ def stale_watermark_hides_a_deleted_file(f):
     tablet.start()
     f.sync()
     rows = depot.one("SELECT count(*) FROM readings")
-    f.expect(rows == 5010 or listed(depot), f"durable: {rows} of 5010 acknowledged rows are left, and nothing is listed")
+    f.expect(rows == 50010 or listed(depot), f"durable: {rows} of 50010 acknowledged rows are left, and nothing is listed")
 
 
 # Keeps a copy of the watermark as it was when it was last synced.
@@ -239,7 +238,7 @@ def commit_is_acknowledged_without_its_watermark(f):
 @case("loss", "STORE-21")
 def large_commit_is_acknowledged_without_its_watermark(f):
     """The same for a commit whose record is in the list of files."""
-    commit_while_the_watermark_fails(f, 5000)
+    commit_while_the_watermark_fails(f, 20000)
 
 
 # While the file $FULL exists, only the log finds the disk full.
@@ -291,7 +290,7 @@ def sequence_repeats_keys_that_a_repair_has_brought_back(f):
     mate.cut()
     depot.stop()
     depot.start().stop()
-    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 3)
+    spoil_rows(depot, 33)
     f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
     depot.start().ready()
     tablet.heal()
@@ -315,7 +314,7 @@ def mending_from_a_salvaged_peer_copies_its_holes(f):
     for node in other, depot:
         node.stop()
     for node, percent in (depot, 10), (other, 30):
-        flip(tables(node)[-1], tables(node)[-1].stat().st_size * percent // 100)
+        spoil_rows(node, percent)
     spoil_list(other)
     f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
     depot.start()
@@ -331,9 +330,9 @@ def lose_file_with_a_delete(f, depot):
     depot.start()
     collect(f, depot, "id <= 100")
     before = set(depot.dir.glob("rows/*.sst"))
-    depot.rows(insert(501, 5500))  # Such a commit first turns the log into a file.
+    depot.rows("CREATE TABLE filling AS SELECT generate_series(1, 20000) n")  # Such a commit first turns the log into a file.
     file = min(set(depot.dir.glob("rows/*.sst")) - before)
-    depot.run([insert(5501, 5510), insert(5511, 5520), "UPDATE readings SET mm = 1 WHERE id % 10 = 0"])
+    depot.run([insert(501, 5500), insert(5501, 5510), insert(5511, 5520), "UPDATE readings SET mm = 1 WHERE id % 10 = 0"])
     collect(f, depot, "id BETWEEN 5491 AND 5500 OR id > 5515")
     for node in f.nodes:
         node.cut()
@@ -396,7 +395,7 @@ def long_limping_tablet_is_never_mended(f):
     with small_disk(f, tablet, int(folder * 6)):
         tablet.start().rows(insert(500001, 520000))
         for _ in range(200):
-            if sum(path.stat().st_size for path in tables(tablet)) > 1.8 * folder * 2**20:
+            if sum(path.stat().st_size for path in tables(tablet) + segments(tablet)) > 1.8 * folder * 2**20:
                 break
             tablet.rows("UPDATE readings SET note = md5(note) WHERE id > 500000")
         tablet.heal()
@@ -505,7 +504,7 @@ def mend_from_a_salvaged_peer(f, is_dismissed=False, misses_a_delete=False):
     if misses_a_delete:
         shutil.rmtree(other.dir), shutil.copytree(f.dir / "old", other.dir)
     for node, percent in (depot, 10), (other, 30):
-        flip(tables(node)[-1], tables(node)[-1].stat().st_size * percent // 100)
+        spoil_rows(node, percent)
     spoil_list(other)
     f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
     depot.start()
@@ -542,7 +541,7 @@ def rows_that_repair_brought_back_stay_listed_as_lost(f):
     """A depot is salvaged by itself, and a sound tablet gives its rows back. Neither may go on listing them as lost."""
     depot, tablet = f.pair(*READINGS, insert(1, 20000))
     depot.stop()
-    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 10)
+    spoil_rows(depot, 10)
     f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
     depot.start()
     comes_to(f, "durable", depot, "SELECT count(*) FROM readings", [("20000",)])
@@ -585,7 +584,7 @@ def mend_from_a_restored_depot(f, doomed=()):
         newest_log = max((tablet.dir / "rows").glob("*.log"))
         flip(newest_log, newest_log.read_bytes().index(f"doomed commit {region}".encode()))
     if not doomed:
-        flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+        spoil_rows(tablet, 20)
         spoil_list(tablet)
     tablet.start(wait=False)
     is_mended(f, tablet)
@@ -640,7 +639,7 @@ def mend_from_a_depot_that_is_behind(f, writer, seconds, is_in_time=True):
     tablet.stop()
     depot.cut()
     restore(f, depot)
-    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+    spoil_rows(tablet, 20)
     spoil_list(tablet)
     tablet.start(wait=False)
     until(lambda: "salvaged the rows" in log(tablet), seconds)
@@ -691,7 +690,7 @@ def salvaged_depot_takes_the_last_copies_from_an_offline_tablet(f):
     tablet.cut()
     restore(f, tablet)
     depot.stop()
-    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 10)
+    spoil_rows(depot, 10)
     f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
     depot.start()
     tablet.heal()

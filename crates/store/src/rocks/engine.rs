@@ -13,14 +13,14 @@ use rocksdb::{
 };
 use siding_blobs::Blobs;
 use siding_crdt::Fingerprint;
-use siding_disk::{Error, Result, check_scratch_room};
+use siding_disk::{Error, Result, check_scratch_room, disk_size};
 use tempfile::TempPath;
 
 use crate::cache::{ChangedKeys, ChangedRanges, Pages};
 use crate::keys::{self, Sink};
 use crate::options::Options;
+use crate::packs::MARKER;
 use crate::packs::backlog::{Backlog, LooseWrites};
-use crate::packs::{MARKER, Window};
 use crate::rocks::collected_places::CollectionNote;
 use crate::rocks::data_directory::{Folder, LIMPING};
 use crate::rocks::errors::{at_opening, from_rocksdb};
@@ -28,6 +28,7 @@ use crate::rocks::health::{
     Health, bytes_in, check_room, check_room_to_flush, room_for, scratch_bytes,
 };
 use crate::rocks::log_files::logs;
+use crate::rocks::loose_filter::{LooseChanges, LooseFilters};
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
 use crate::rocks::parking::Parking;
@@ -37,6 +38,10 @@ use crate::rocks::tuning::{
 };
 use crate::rocks::wal_padding::{END_OF_WRITE, WalPadding};
 use crate::rocks::watermark::{Level, Watermark, last_copy};
+use crate::segments;
+use crate::segments::file::{Moment, REWRITTEN, SegmentFolder};
+use crate::segments::list::{Layers, Segment, Swap};
+use crate::segments::rewrite::Passes;
 use crate::size::Size;
 
 /// With more files than this in level 0 every read is slow, so large publishes let compaction catch up first.
@@ -62,6 +67,8 @@ pub(crate) struct Database {
     /// The reason, if it could be opened only for reading.
     read_only: Option<Error>,
     pages: Pages,
+    segment_folder: Arc<SegmentFolder>,
+    layers: Layers,
     /// How many writes its WAL has ever had.
     logged_writes: u64,
     room: Room,
@@ -89,8 +96,16 @@ pub(crate) struct Engine {
     pub(crate) read_only: Option<Error>,
     pub(crate) cache_bytes: usize,
     pub(crate) pages: Pages,
+    pub(crate) segment_folder: Arc<SegmentFolder>,
+    /// As the database lists them now. They change only under the commit lock.
+    layers: Mutex<Arc<Layers>>,
+    /// When the last layer came that was no fold.
+    pub(crate) last_layer_at: Mutex<Option<Instant>>,
+    /// Locked throughout a step of a rewrite, and before the commit lock.
+    pub(crate) passes: Mutex<Passes>,
     pub(crate) parking: Parking,
     pub(crate) backlog: Backlog,
+    pub(crate) loose_filters: LooseFilters,
     pub(crate) health: Health,
     /// How often damage has been met in this run. It is locked while the database begins or ceases to limp.
     findings: Mutex<u64>,
@@ -107,7 +122,7 @@ pub(crate) struct Engine {
     /// How many writes the log has ever had. It changes only while `wal_padding` is locked.
     logged_writes: AtomicU64,
     /// Whether the disk was tight at the start (see `Room::fit`).
-    is_levelled: bool,
+    pub(super) is_levelled: bool,
     /// The size of the database at the last look, without the files that were about to go.
     pub(crate) lasting_bytes: AtomicU64,
     /// How large compaction has been told to make its files.
@@ -117,6 +132,8 @@ pub(crate) struct Engine {
     /// The most that it has waited for, until it has caught up with those.
     files_tolerated: AtomicU64,
     retry: Mutex<Retry>,
+    /// Held while everything is compacted (`full_compaction.rs`).
+    pub(super) full_compaction: Mutex<()>,
     /// Last, so that the folder stays locked until RocksDB has closed.
     pub(crate) folder: Folder,
 }
@@ -129,7 +146,7 @@ impl Engine {
         crate::rocks::file_list::drop_failed_ingestion(&path)?;
         let room = room_for(&path);
         room.fit(&mut options);
-        options.set_disable_auto_compactions(folder.has(LIMPING));
+        options.set_disable_auto_compactions(folder.has(LIMPING) || folder.is_twin());
         // This mode drops whatever follows a bad record in the log, and we have just seen that nothing does.
         options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
         // Naming the one column family gives us the handle that batched reads need.
@@ -153,6 +170,11 @@ impl Engine {
         if logged_writes < Level::read(&path).writes {
             return Err(Error::damaged("the end of the log"));
         }
+        let segment_folder = SegmentFolder::open(&path)?;
+        let layers = open_segments(&db, &segment_folder)?;
+        if read_only.is_none() {
+            segment_folder.remove_unlisted()?;
+        }
         let mut resident = options.clone();
         resident.set_block_based_table_factory(&table_options(&blocks, Metadata::Resident));
         let file_options = FileOptions {
@@ -164,6 +186,8 @@ impl Engine {
             file_options,
             read_only,
             pages,
+            segment_folder,
+            layers,
             logged_writes,
             room,
             cache_bytes: settings.cache_bytes,
@@ -184,6 +208,8 @@ impl Engine {
             file_options,
             read_only,
             pages,
+            segment_folder,
+            layers,
             logged_writes,
             room,
             cache_bytes,
@@ -204,8 +230,13 @@ impl Engine {
             read_only,
             cache_bytes,
             pages,
+            segment_folder,
+            layers: Mutex::new(Arc::new(layers)),
+            last_layer_at: Mutex::default(),
+            passes: Mutex::default(),
             parking: Parking::default(),
             backlog: Backlog::default(),
+            loose_filters: LooseFilters::default(),
             health,
             findings: Mutex::new(0),
             started_limping,
@@ -222,13 +253,18 @@ impl Engine {
             files_put_off,
             files_tolerated: AtomicU64::new(0),
             retry: Mutex::default(),
+            full_compaction: Mutex::default(),
             folder,
         }
     }
 
     /// Converts an error of the database, and takes notice if it means damage.
     pub(crate) fn failure(&self, error: rocksdb::Error) -> Error {
-        let error = from_rocksdb(error);
+        self.note(from_rocksdb(error))
+    }
+
+    /// Takes notice if `error` means damage, and hands it back.
+    pub(crate) fn note(&self, error: Error) -> Error {
         if !matches!(error, Error::Damaged(_)) {
             return error;
         }
@@ -269,7 +305,7 @@ impl Engine {
         Ok(true)
     }
 
-    fn check_writable(&self) -> Result<()> {
+    pub(crate) fn check_writable(&self) -> Result<()> {
         let refusal = self.read_only.as_ref().or(self.unconfirmed.get());
         refusal.cloned().map_or(Ok(()), Err)
     }
@@ -325,12 +361,13 @@ impl Engine {
         wal_padding.prepare(self.db.path(), bytes);
         let written = self.change(|db| db.write_opt(writes.batch, &synced()));
         self.pages.note_keys(&writes.changed);
+        self.loose_filters.note(&writes.filtered);
         let mut copied = copying.map(|sync| sync?.finish());
         if written.is_err() && copied.is_some() {
             self.confirm(|watermark, _| watermark.withdraw_copy())?;
         }
         written?;
-        self.backlog.add(&writes.loose, Size::Small);
+        self.backlog.add(&writes.loose);
         self.logged_writes.store(number, Ordering::Relaxed);
         self.confirm(|watermark, note| {
             // A copy that has found the disk full counts only as the first try.
@@ -349,8 +386,58 @@ impl Engine {
         Ok(())
     }
 
+    /// The size that segments are cut at. A rewrite needs room for a few, so a small disk has small ones.
+    pub(crate) fn segment_bytes(&self, options: &Options) -> u64 {
+        let disk = disk_size(self.folder.path());
+        let fitting = disk.map_or(u64::MAX, |(_, total)| (total / 128).max(1 << 20));
+        options.segment_bytes().min(fitting)
+    }
+
+    pub(crate) fn layers(&self) -> Arc<Layers> {
+        self.layers.lock().clone()
+    }
+
+    /// Has `write` store the keys of `swap`, and then takes that in. The caller holds the commit lock, and has synced the files.
+    pub(crate) fn swap_segments(
+        &self,
+        swap: &Swap,
+        write: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        if swap.added.is_empty() && swap.removed.is_empty() {
+            return write();
+        }
+        self.check_writable()?;
+        let layers = Arc::new(self.layers().after(swap));
+        let is_rewrite =
+            !swap.removed.is_empty() || swap.added.iter().any(|it| it.listing.is_trimmed);
+        let moment = if is_rewrite {
+            REWRITTEN
+        } else {
+            Moment {
+                sequence: self.db.latest_sequence_number(),
+                writes: self.logged_writes.load(Ordering::Relaxed),
+            }
+        };
+        for segment in &swap.added {
+            segment.file().name_after(moment)?;
+        }
+        let written = write();
+        // After any other error the write may be on disk, and only the next start can tell.
+        if !matches!(written, Err(Error::DiskFull)) {
+            for segment in &swap.added {
+                segment.file().set_kept(true);
+            }
+        }
+        written?;
+        for segment in &swap.removed {
+            segment.file().set_kept(false);
+        }
+        *self.layers.lock() = layers;
+        Ok(())
+    }
+
     /// Applies `files` atomically and durably. Where they overlap, later files win.
-    pub(crate) fn ingest(&self, files: &[WrittenFile], size: Size) -> Result<()> {
+    pub(crate) fn ingest(&self, files: &[WrittenFile]) -> Result<()> {
         check_room(self.db.path(), 0)?;
         // RocksDB would flush too, but only after it has numbered the files. This way their numbers give a salvage their order.
         self.flush()?;
@@ -367,9 +454,12 @@ impl Engine {
         let ingested = self.change(|db| db.ingest_external_file_opts(&options, paths));
         self.pages
             .note_ranges(files.iter().map(|file| &file.changed));
+        for file in files {
+            self.loose_filters.note(&file.filtered);
+        }
         ingested?;
         for file in files {
-            self.backlog.add(&file.loose, size);
+            self.backlog.add(&file.loose);
         }
         self.confirm(Watermark::confirm_ingestion)?;
         self.look_at_room();
@@ -444,7 +534,9 @@ impl Engine {
         let scratch = scratch_bytes(&self.scratch());
         // Some may have gone before they were counted.
         let disk = room.total().max(room_for(self.db.path()).total());
-        let used = room.used.min(tables + bytes_in(logs(self.db.path())));
+        let segments: u64 = self.layers().segments().map(|it| it.listing.bytes).sum();
+        let lasting = tables + segments + bytes_in(logs(self.db.path()));
+        let used = room.used.min(lasting);
         Room {
             used,
             free: disk.saturating_add(scratch) - used,
@@ -599,6 +691,7 @@ impl Engine {
                 path,
                 changed: ChangedRanges::default(),
                 loose: LooseWrites::default(),
+                filtered: LooseChanges::default(),
             },
         })
     }
@@ -617,33 +710,37 @@ impl Drop for Engine {
     }
 }
 
-/// Tells whether the pack of a window may have the row with this key.
-type MayHavePacked = Box<dyn Fn(Window, &[u8]) -> bool + Send + Sync>;
-
 /// Changes for [`Engine::write`].
 #[derive(Default)]
 pub(crate) struct Writes {
     batch: WriteBatch,
     changed: ChangedKeys,
     loose: LooseWrites,
+    filtered: LooseChanges,
     /// Given if it is known what the batch will be applied to.
-    may_have_packed: Option<MayHavePacked>,
+    layers: Option<Arc<Layers>>,
     /// The entries for each bucket of a packed space, in the order in which they were written.
     buckets: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
 impl Writes {
-    /// For the holder of the commit lock. Knowing what is packed now spares most markers.
-    pub(crate) fn knowing_packs(may_have_packed: MayHavePacked) -> Self {
+    /// For the holder of the commit lock. Knowing the `layers` spares most markers.
+    pub(crate) fn above(layers: &Arc<Layers>) -> Self {
         Self {
-            may_have_packed: Some(may_have_packed),
+            layers: Some(layers.clone()),
             ..Self::default()
         }
     }
 
-    /// Deletes `key` even if that brings a packed row to light.
+    /// Keeps the cache from hearing of the keys so far, which change nothing that it shows.
+    pub(crate) fn spare_pages(&mut self) {
+        self.changed = ChangedKeys::default();
+    }
+
+    /// Deletes `key` even if that brings a row of a segment to light.
     pub(crate) fn delete_key(&mut self, key: &[u8]) {
         self.changed.add(key);
+        self.filtered.delete(key);
         match Shape::of(key) {
             Some(shape) => self.change_bucket(shape, key, None),
             None => self.batch.delete(key),
@@ -681,6 +778,21 @@ impl Writes {
         self.batch.put(keys::WRITES_STATED, counting(number));
         self.batch.put_log_data(END_OF_WRITE);
     }
+}
+
+/// Opens the segments that `db` lists.
+fn open_segments(db: &DB, folder: &Arc<SegmentFolder>) -> Result<Layers> {
+    let mut options = rocksdb::ReadOptions::default();
+    options.set_iterate_range([keys::SEGMENT]..[keys::SEGMENT + 1]);
+    options.set_total_order_seek(true);
+    let mut segments = Vec::new();
+    for entry in db.iterator_opt(rocksdb::IteratorMode::Start, options) {
+        let (key, value) = entry.map_err(from_rocksdb)?;
+        let segment = Segment::open(folder, &key, &value)?;
+        segment.file().check_length(segment.listing.bytes)?;
+        segments.push(segment);
+    }
+    Ok(Layers::new(segments))
 }
 
 /// Gives the log its last write, if that has reached only the watermark.
@@ -724,6 +836,7 @@ impl Sink for Writes {
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.changed.add(key);
         self.loose.add(key);
+        self.filtered.put(key);
         if let Some(shape) = Shape::of(key) {
             self.change_bucket(shape, key, Some(value));
         } else if keys::is_additive(key) {
@@ -734,10 +847,8 @@ impl Sink for Writes {
     }
 
     fn delete(&mut self, key: &[u8]) {
-        let needs_marker = match (Window::of_row(key), &self.may_have_packed) {
-            (Some(window), Some(may_have_packed)) => may_have_packed(window, key),
-            (window, _) => window.is_some(),
-        };
+        let may_be_beneath = |key| self.layers.as_ref().is_none_or(|it| it.may_have(key));
+        let needs_marker = segments::key_of_row(key).is_some_and(may_be_beneath);
         if needs_marker {
             self.put(key, MARKER);
         } else {
@@ -751,6 +862,14 @@ pub(crate) struct WrittenFile {
     path: TempPath,
     changed: ChangedRanges,
     loose: LooseWrites,
+    filtered: LooseChanges,
+}
+
+impl WrittenFile {
+    /// As [`Writes::spare_pages`].
+    pub(crate) fn spare_pages(&mut self) {
+        self.changed = ChangedRanges::default();
+    }
 }
 
 /// One that is still being written.
@@ -783,6 +902,9 @@ impl SortedFile<'_> {
         self.file.changed.add(key);
         if value.is_some() {
             self.file.loose.add(key);
+            self.file.filtered.put(key);
+        } else {
+            self.file.filtered.delete(key);
         }
         match value {
             Some(value) if keys::is_additive(key) => self.writer.merge(key, value),
