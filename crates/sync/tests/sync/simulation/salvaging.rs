@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::Rng;
-use siding_crdt::Level;
 use siding_store::{ColumnId, Document, RowKey, Snapshot};
 
 use super::{NODES, Simulation, run_seeds, seeds};
@@ -45,9 +44,6 @@ impl Simulation {
         let troubles = &mut simulation.troubles;
         (troubles.damage, troubles.losses) = (true, seed.is_multiple_of(4));
         (troubles.scope_changes, troubles.lost_rows) = (false, false);
-        // Only then does a salvaged node's warning count.
-        let depot = simulation.fleet.id(0);
-        simulation.fleet.levels.lock().insert(depot, Level::SECOND);
         simulation
     }
 
