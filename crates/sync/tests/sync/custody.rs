@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use siding_store::{BlobId, Dependency, NodeId, WriterId};
+use siding_store::{BlobId, Dependency, Location, NodeId, WriterId};
 use siding_sync::blobs::note_backed_up;
 
-use crate::blobs::noise;
+use crate::blobs::{noise, write_photo};
 use crate::fleet::{Fleet, Tuning, scope};
+use crate::forwarding::scatter;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -130,6 +131,34 @@ fn a_keeper_that_leaves_hands_over_its_rowless_files() {
     fleet.note_backup(1);
     fleet.settle_slowly();
     assert_eq!(fleet.unsafe_files(0, true), 0);
+}
+
+/// The author's unsafe files after a backup of the only keeper, which has moved the row away and written the same bytes again.
+fn unsafe_files_after_a_rewrite(is_attachment: bool) -> u64 {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a"]);
+    let bytes = noise(0, 50_000);
+    let id = fleet.photograph(1, 'a', &bytes, true);
+    fleet.connect(1, 0);
+    fleet.settle_slowly();
+    scatter(&fleet, 0, &[(id.row, 'b')]);
+    fleet.pass(Duration::from_millis(1));
+    let location = Location::of(scope('b'));
+    write_photo(fleet.store(0), id.row, location, &bytes, is_attachment);
+    fleet.settle_slowly();
+    fleet.note_backup(0);
+    fleet.settle_slowly();
+    fleet.unsafe_files(1, false)
+}
+
+#[test]
+#[should_panic(expected = "the backup has the file")] // Open bug: PHOTO-203
+fn a_backup_makes_an_attachment_safe_that_was_written_again_as_an_ordinary_value() {
+    assert_eq!(unsafe_files_after_a_rewrite(true), 0);
+    assert_eq!(
+        unsafe_files_after_a_rewrite(false),
+        0,
+        "the backup has the file"
+    );
 }
 
 #[test]
