@@ -145,8 +145,13 @@ fn unsafe_files_after_a_rewrite(is_attachment: bool) -> u64 {
     let location = Location::of(scope('b'));
     write_photo(fleet.store(0), id.row, location, &bytes, is_attachment);
     fleet.settle_slowly();
-    fleet.note_backup(0);
-    fleet.settle_slowly();
+    for _ in 0..2 {
+        fleet.note_backup(0);
+        fleet.links.clear();
+        fleet.pass(DAY);
+        fleet.connect(1, 0);
+        fleet.settle_slowly();
+    }
     fleet.unsafe_files(1, false)
 }
 
