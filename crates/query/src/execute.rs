@@ -6,6 +6,7 @@
 //! A slot may hold a large value that has not been loaded. Expressions load what they need, so only an
 //! operator that compares or hashes slots themselves has to.
 
+mod abbreviated;
 mod additions;
 mod aggregate;
 mod answers;

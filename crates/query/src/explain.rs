@@ -115,10 +115,12 @@ impl Explainer<'_> {
                     .map(|all| [all.of(node), all.of(&node.inputs[0])])
                     && input.rows > own.rows
                 {
-                    entry.counts.push((
-                        "Rows Removed by Filter",
-                        (input.rows - own.rows).div_ceil(own.loops.max(1)),
-                    ));
+                    const NAME: &str = "Rows Removed by Filter";
+                    let removed = (input.rows - own.rows).div_ceil(own.loops.max(1));
+                    match entry.counts.iter_mut().find(|(known, _)| *known == NAME) {
+                        Some((_, count)) => *count += removed,
+                        None => entry.counts.push((NAME, removed)),
+                    }
                 }
                 entry
             }

@@ -105,6 +105,7 @@ impl Planned {
             read_slots: OnceCell::new(),
             answers: RefCell::default(),
             effort: Cell::new(0),
+            runs: Cell::new(1.0),
             uses: RefCell::default(),
             copied: Cell::new(0),
             subqueries: bound.subqueries.iter().map(|_| OnceCell::new()).collect(),
@@ -147,6 +148,8 @@ struct Planner<'a> {
     read_slots: OnceCell<Slots>,
     answers: RefCell<Vec<Answer>>,
     effort: Cell<usize>,
+    /// How often the subquery that is being planned will be run, if that is known.
+    runs: Cell<f64>,
     /// How often each slot is read in the tree whose columns are being deferred.
     uses: RefCell<BTreeMap<Slot, usize>>,
     /// How many parts the plan has gained by copies of large columns.
@@ -512,29 +515,38 @@ impl Planner<'_> {
     }
 
     fn subquery(&self, id: usize) -> &Subquery {
-        self.subqueries[id].get_or_init(|| {
-            let bound = self.bound.subqueries[id]
-                .as_ref()
-                .expect("the binder keeps every subquery");
-            let rows = matches!(bound.kind, SubqueryKind::Exists).then_some(1.0);
-            let node = self.plan(
-                &bound.node,
-                Vec::new(),
-                &Goal {
-                    order: Vec::new(),
-                    rows,
-                },
-            );
-            let (outer, operands) = (bound.outer.clone(), bound.operands.clone());
-            Subquery {
-                kind: bound.kind,
-                node,
-                result: bound.result.clone(),
-                outer,
-                operands,
-                volatile: bound.volatile,
-            }
-        })
+        self.subqueries[id].get_or_init(|| self.plan_subquery(id))
+    }
+
+    /// The plan for a subquery that is run so many times. Hashing a table once may then beat looking each key up.
+    fn repeated_subquery(&self, id: usize, runs: f64) -> Subquery {
+        let usual = self.subquery(id);
+        let is_costly = runs * usual.node.estimate.total >= THOROUGH_COST;
+        if usual.outer.is_empty() || !is_costly || !self.is_repeatable(&usual.node) {
+            return usual.clone();
+        }
+        self.runs.set(runs);
+        let repeated = self.plan_subquery(id);
+        self.runs.set(1.0);
+        repeated
+    }
+
+    fn plan_subquery(&self, id: usize) -> Subquery {
+        let bound = self.bound.subqueries[id]
+            .as_ref()
+            .expect("the binder keeps every subquery");
+        let goal = Goal {
+            order: Vec::new(),
+            rows: matches!(bound.kind, SubqueryKind::Exists).then_some(1.0),
+        };
+        Subquery {
+            kind: bound.kind,
+            node: self.plan(&bound.node, Vec::new(), &goal),
+            result: bound.result.clone(),
+            outer: bound.outer.clone(),
+            operands: bound.operands.clone(),
+            volatile: bound.volatile,
+        }
     }
 
     fn common_table(&self, id: usize) -> &CommonTable {

@@ -5,16 +5,18 @@
 
 mod postponed;
 
-use std::collections::BTreeSet;
+use std::cmp::Ordering;
+use std::collections::HashSet;
 
 use siding_values::{Accumulator, Result, Value, load_row};
 
+use super::abbreviated::sorted_numbers;
 use super::buffer::{KeyTable, Memory, Reservation, check_neighbours, restore, saved, size_of_row};
 use super::sort::compare;
 use super::spool::Spool;
 use super::{Input, Operator, Run, Shared, evaluate_into, evaluate_lazily_into};
 use crate::plan::{Access, Aggregate, AggregateCall, Node, Slot, Step};
-use postponed::Postponed;
+use postponed::{Postponed, leading_orders};
 
 pub struct Grouping<'p> {
     input: Input<'p>,
@@ -55,7 +57,8 @@ struct State {
 #[derive(Default)]
 struct Held {
     all: Vec<Vec<Value>>,
-    distinct: BTreeSet<Vec<Value>>,
+    /// In no order, so they must be sorted before anything can depend on that.
+    distinct: HashSet<Vec<Value>, foldhash::fast::RandomState>,
 }
 
 impl Held {
@@ -130,16 +133,21 @@ impl State {
         if let Some(held) = self.held.take() {
             let mut rows = held.all;
             rows.extend(held.distinct);
-            if call.distinct
-                && call
-                    .aggregate
-                    .arguments
-                    .iter()
-                    .any(|it| it.ty.may_have_unlike_rows())
-            {
+            let mut arguments = call.aggregate.arguments.iter();
+            let must_check = call.distinct && arguments.any(|it| it.ty.may_have_unlike_rows());
+            if must_check {
+                rows.sort();
                 check_neighbours(rows.iter().map(|row| &row[..]))?;
             }
-            rows.sort_by(|left, right| compare(&call.order, left, right));
+            let order = |left: &[Value], right: &[Value]| match compare(&call.order, left, right) {
+                Ordering::Equal if call.distinct => left.cmp(right),
+                ordering => ordering,
+            };
+            let numbers = match call.aggregate.function.builtin_name() {
+                "count" if call.order.is_empty() => Vec::from_iter(0..rows.len()),
+                _ => sorted_numbers(rows.len(), |it| &rows[it], &leading_orders(call), order),
+            };
+            let rows = Vec::from_iter(numbers.into_iter().map(|it| &rows[it]));
             if call
                 .order
                 .iter()

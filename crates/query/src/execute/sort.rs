@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 
 use siding_values::{Result, Value};
 
+use super::abbreviated::sorted_numbers;
 use super::buffer::{Buffer, Memory, check_comparable, check_neighbours, restore, saved};
 use super::sorted_runs::SortedRuns;
 use super::{Input, Operator, Run, evaluate_into};
@@ -116,10 +117,13 @@ impl<'p> Sorting<'p> {
     }
 
     fn sorted(&self) -> Result<Vec<usize>> {
-        let mut order: Vec<usize> = (0..self.rows.len()).collect();
-        order.sort_by(|left, right| {
-            compare(&self.sort.keys, self.rows.row(*left), self.rows.row(*right))
-        });
+        let keys = &self.sort.keys;
+        let mut order = sorted_numbers(
+            self.rows.len(),
+            |number| self.rows.row(number),
+            &Vec::from_iter(keys.iter().map(|key| key.order)),
+            |left, right| compare(keys, left, right),
+        );
         if self.checked > 0 {
             check_neighbours(order.iter().map(|row| &self.rows.row(*row)[..self.checked]))?;
         }

@@ -88,7 +88,7 @@ impl Planner<'_> {
         self.is_thorough().then(|| self.ask(table, question))?
     }
 
-    fn is_thorough(&self) -> bool {
+    pub(super) fn is_thorough(&self) -> bool {
         self.sample_size == SampleSize::Thorough && self.answers.borrow().len() < ANSWERS_MAX
     }
 

@@ -15,7 +15,7 @@ use crate::plan::{
 pub const WORK_MIN: f64 = 2500.0;
 /// What a portion should cost, and how many rows it may have.
 const PORTION_WORK: f64 = 400.0;
-const PORTION_ROWS: std::ops::RangeInclusive<f64> = 8.0..=2048.0;
+const PORTION_ROWS: std::ops::RangeInclusive<f64> = 1.0..=2048.0;
 /// Each thread runs a subquery for itself, so one run may be only this share of the work.
 const REPEATED_SHARE: f64 = 0.2;
 

@@ -15,7 +15,8 @@ use crate::plan::{Node, Plan, Slot, SlotInfo, Slots, Step, Subquery, SubqueryKin
 /// The queries that have frames of their own, and that are yet to be pruned.
 #[derive(Default)]
 struct Pending {
-    subqueries: Vec<usize>,
+    /// Each with how often it is likely to be run.
+    subqueries: Vec<(usize, f64)>,
     /// The copies that [`Planner::defer_into_subquery`] has made. Their ids follow the binder's.
     copies: Vec<Subquery>,
     common_tables: Vec<usize>,
@@ -45,20 +46,21 @@ impl Planner<'_> {
         self.note_subqueries(
             &mut plan.root,
             &mut plan.outputs,
+            1.0,
             &mut plan.slots,
             &mut pending,
         );
         loop {
-            if let Some(id) = pending.subqueries.pop() {
+            if let Some((id, runs)) = pending.subqueries.pop() {
                 let first_copy = self.bound.subqueries.len();
                 plan.subqueries
                     .resize(first_copy + pending.copies.len(), None);
                 if plan.subqueries[id].is_none() {
                     let subquery = match id.checked_sub(first_copy) {
-                        Some(place) => &pending.copies[place],
-                        None => self.subquery(id),
+                        Some(place) => pending.copies[place].clone(),
+                        None => self.repeated_subquery(id, runs),
                     };
-                    let subquery = plan.subqueries[id].insert(subquery.clone());
+                    let subquery = plan.subqueries[id].insert(subquery);
                     self.defer_into(
                         &mut subquery.node,
                         std::slice::from_mut(&mut subquery.result),
@@ -75,7 +77,13 @@ impl Planner<'_> {
                         &mut pending,
                     );
                     let result = std::slice::from_mut(&mut subquery.result);
-                    self.note_subqueries(&mut subquery.node, result, &mut plan.slots, &mut pending);
+                    self.note_subqueries(
+                        &mut subquery.node,
+                        result,
+                        1.0,
+                        &mut plan.slots,
+                        &mut pending,
+                    );
                 }
             } else if let Some(id) = pending.common_tables.pop() {
                 if plan.common_tables[id].is_none() {
@@ -87,7 +95,13 @@ impl Planner<'_> {
                         table.slots.iter().copied().collect(),
                         &mut pending,
                     );
-                    self.note_subqueries(&mut table.node, &mut [], &mut plan.slots, &mut pending);
+                    self.note_subqueries(
+                        &mut table.node,
+                        &mut [],
+                        1.0,
+                        &mut plan.slots,
+                        &mut pending,
+                    );
                 }
             } else {
                 return;
@@ -95,11 +109,13 @@ impl Planner<'_> {
         }
     }
 
-    /// Lists the subqueries of a tree. This comes last, since no other pass knows the ids of copies.
+    /// Lists the subqueries of a tree. This comes last, since no other pass knows the ids of copies. `share` is that of its rows
+    /// which will be read.
     fn note_subqueries(
         &self,
         node: &mut Node,
         outputs: &mut [Expr],
+        mut share: f64,
         slots: &mut Arc<Vec<SlotInfo>>,
         pending: &mut Pending,
     ) {
@@ -107,41 +123,51 @@ impl Planner<'_> {
             return;
         }
         for output in outputs {
-            self.note_subqueries_in(output, slots, pending);
+            self.note_subqueries_in(output, node.estimate.rows, slots, pending);
         }
-        node.step
-            .for_each_expression_mut(&mut |expr| self.note_subqueries_in(expr, slots, pending));
+        let runs = match (&node.step, &node.inputs[..]) {
+            (Step::Limit(_), [input]) => {
+                share *= (node.estimate.total / input.estimate.total).min(1.0);
+                1.0
+            }
+            (_, [input]) => input.estimate.rows * share,
+            _ => node.estimate.rows * share,
+        };
+        node.step.for_each_expression_mut(&mut |expr| {
+            self.note_subqueries_in(expr, runs, slots, pending)
+        });
         for input in &mut node.inputs {
-            self.note_subqueries(input, &mut [], slots, pending);
+            self.note_subqueries(input, &mut [], share, slots, pending);
         }
     }
 
     fn note_subqueries_in(
         &self,
         expr: &mut Expr,
+        runs: f64,
         slots: &mut Arc<Vec<SlotInfo>>,
         pending: &mut Pending,
     ) {
         let mut detour = None;
         if let ExprKind::Subquery { id, arguments } = &mut expr.kind {
-            pending.subqueries.push(*id);
+            pending.subqueries.push((*id, runs));
             detour = self.defer_into_subquery(*id, arguments, slots);
             for argument in &mut arguments[..self.subquery(*id).outer.len()] {
                 self.postpone_error(argument);
             }
         }
         for child in expr.children_mut() {
-            self.note_subqueries_in(child, slots, pending);
+            self.note_subqueries_in(child, runs, slots, pending);
         }
         let Some(mut detour) = detour else {
             return;
         };
         for part in detour.arguments.iter_mut().chain([&mut detour.is_needed]) {
-            self.note_subqueries_in(part, slots, pending);
+            self.note_subqueries_in(part, runs, slots, pending);
         }
         let id = self.bound.subqueries.len() + pending.copies.len();
         pending.copies.push(detour.subquery);
-        pending.subqueries.push(id);
+        pending.subqueries.push((id, runs));
         let arguments = detour.arguments;
         let copy = Expr::new(ExprKind::Subquery { id, arguments }, expr.ty.clone());
         *expr = choice(&detour.is_needed, copy, expr.clone());

@@ -275,7 +275,8 @@ fn overlap(column: &ColumnSample, other: &ColumnSample) -> Option<f64> {
 /// Haas and Stokes's estimator. It needs a few values that were seen twice.
 fn different_values(sample: &Sample, variety: Variety, rows: f64) -> Option<f64> {
     if sample.is_whole {
-        return Some(variety.different.max(1) as f64);
+        // A tiny table is taken to be larger than it is, which must not make each of its values seem to repeat.
+        return Some(variety.different.max(1) as f64 * rows / sample.row_count() as f64);
     }
     let [seen, different, single] =
         [variety.seen, variety.different, variety.single].map(|count| count as f64);

@@ -69,6 +69,9 @@ impl Planner<'_> {
 
     /// How many different values an expression has, if anything says.
     pub(super) fn values(&self, expr: &Expr) -> Option<f64> {
+        if expr.as_constant().is_some() {
+            return Some(1.0);
+        }
         let ty = expr.ty.base();
         let of_type = ty
             .as_enum()

@@ -103,6 +103,11 @@ impl<'a> Writer<'a> {
 fn write_field(text: &[u8], force_quote: bool, options: &Options, out: &mut Vec<u8>) {
     let needs_quotes = |byte: &u8| [options.delimiter, options.quote, b'\n', b'\r'].contains(byte);
     if options.format == CopyFormat::Text {
+        // With no early exit, this tests many bytes at once.
+        let is_special = |byte: u8| (byte < b' ') | (byte == b'\\') | (byte == options.delimiter);
+        if !text.iter().fold(false, |any, byte| any | is_special(*byte)) {
+            return out.extend_from_slice(text);
+        }
         for &byte in text {
             match ESCAPES.iter().find(|(control, _)| *control == byte) {
                 Some(&(_, letter)) => out.extend([b'\\', letter]),

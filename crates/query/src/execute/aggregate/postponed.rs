@@ -5,9 +5,11 @@
 
 use std::cmp::Ordering;
 
+use siding_values::key::Order;
 use siding_values::{Accumulator, Context, Result, Value, error};
 
 use crate::execute::Run;
+use crate::execute::abbreviated::sorted_numbers;
 use crate::execute::buffer::{Buffer, Memory, check_comparable};
 use crate::execute::sort::{compare, run_bytes};
 use crate::execute::sorted_runs::SortedRuns;
@@ -28,6 +30,14 @@ pub struct Postponed<'p> {
 
 fn label((set, number): Group) -> Value {
     Value::Int((set as i64) << 32 | number as i64)
+}
+
+/// How a call's rows are sorted by their first values: its keys or else, to tell the distinct ones, its arguments.
+pub fn leading_orders(call: &AggregateCall) -> Vec<Order> {
+    match call.distinct && call.order.is_empty() {
+        true => vec![Order::ASCENDING; call.aggregate.arguments.len()],
+        false => call.order.iter().map(|key| key.order).collect(),
+    }
 }
 
 fn order(call: &AggregateCall) -> impl Fn(&[Value], &[Value]) -> Ordering + Copy {
@@ -71,9 +81,11 @@ impl<'p> Postponed<'p> {
     /// To be called after the last row, too.
     pub fn write_run(&mut self) -> Result<()> {
         let (rows, order) = (self.rows.take(), order(self.call));
-        let mut sorted = Vec::from_iter((0..rows.len()).map(|row| rows.row(row)));
-        sorted.sort_by(|left, right| order(left, right));
-        self.runs.add(sorted.into_iter(), order)?;
+        let mut orders = leading_orders(self.call);
+        orders.insert(0, Order::ASCENDING);
+        let sorted = sorted_numbers(rows.len(), |number| rows.row(number), &orders, order);
+        self.runs
+            .add(sorted.into_iter().map(|number| rows.row(number)), order)?;
         if self.runs.file_bytes() > self.file_bytes_max {
             return Err(error!(OUT_OF_MEMORY, "out of memory").with_detail(format!(
                 "The inputs of {} need more than {} MB of disk as well.",

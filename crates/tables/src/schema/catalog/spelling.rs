@@ -310,12 +310,34 @@ impl Catalog {
         Some(table.constraint_of(table.primary_key()?.oid)?.oid)
     }
 
+    /// Whether it is of a table which, like each mentioned column that is still there, has kept its name.
+    fn is_unchanged_table(&self, then: &Mention) -> bool {
+        self.table(then.oid).is_some_and(|table| {
+            let has_name = |(oid, name): &(Oid, String)| {
+                let position = table.position_of(*oid);
+                position.is_none_or(|it| table.columns[it].name == *name)
+            };
+            (self.schema_name(table.schema), &*table.name) == (&*then.schema, &*then.name)
+                && then.members.iter().all(has_name)
+        })
+    }
+
     /// Empty unless something that the text in this cell may mention has changed.
     fn changes(&self, oid: Oid, cell: ColumnId) -> Vec<Change> {
         let spelling = self
             .objects
             .get(oid)
             .and_then(|it| stored::field::<Vec<Mention>>(&it.cells, spelling_of(cell)));
+        let is_query = self.query(oid).is_some() || self.policies.contains_key(&oid);
+        // Each column's default mentions its table, and to describe that for every one of them takes too long.
+        if !is_query
+            && spelling
+                .iter()
+                .flatten()
+                .all(|it| self.is_unchanged_table(it))
+        {
+            return Vec::new();
+        }
         let change = |mut then: Mention| {
             let kind = match self.objects.any(then.oid) {
                 Some(definition) => definition.heading().kind,
@@ -336,7 +358,6 @@ impl Catalog {
             })
         };
         let changes = Vec::from_iter(spelling.into_iter().flatten().filter_map(change));
-        let is_query = self.query(oid).is_some() || self.policies.contains_key(&oid);
         if changes
             .iter()
             .any(|it| it.matters() || (is_query && it.has_shifted()))
