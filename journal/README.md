@@ -55,6 +55,8 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Work that passes a half between depots](lane-ties.md)
 - [Urgent transactions](urgent.md)
 - [A hotspot that made resync slower](hotspots.md)
+- [A depot's death that doubled the time](failover.md)
+- [Handing a scope over for the cost of the difference](handing-over.md)
 - [The transfer format](transfer-format.md)
 - [A small edit of a large value](edited-large-values.md)
 - [Staging a transfer, and resuming it at the byte](resuming.md)
@@ -69,6 +71,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Moving a tablet to another region](reassigning.md)
 - [A depot gives a scope up](scopes-and-safety.md)
 - [Ageing by periods](ageing.md)
+- [Rows from before a rule, and retiring](earlier-rows-and-retiring.md)
 - [Syncing with 0.6.0](syncing-with-0.6.md)
 - [A backlog that shows in steps](steps.md)
 - [The waits of one tablet's return](return.md)

@@ -33,13 +33,15 @@ mod time;
 
 pub use conflicts::lost_updates::{LostUpdateQuery, count_lost_updates};
 pub use conflicts::{
-    Conflict, Feed, FeedRow, FeedSight, HistoryRow, HistoryRows, MassDelete, RemovedQuery,
-    RemovedRow, mass_deletes, parse_transaction_id,
+    Conflict, ConflictQuery, Feed, FeedRow, FeedSight, HistoryRow, HistoryRows, MassDelete,
+    RemovedQuery, RemovedRow, mass_deletes, parse_transaction_id,
 };
 pub use database::Database;
 pub use database::connection::Connection;
+pub use database::earlier_rows::AgeingRegion;
 pub use database::locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
 pub use database::moving::ClosedTable;
+pub use database::retiring::Retired;
 pub use database::transaction::{
     Attachment, Copying, DueChecks, Flow, Isolation, Locked, LockedRow, PendingChecks, Savepoint,
     SetColumns, Showing, Transaction, Undo, Using, unknown_transaction,
