@@ -121,6 +121,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [The planner and the executor](query-engine.md)
 - [Large queries on a tablet](large-queries.md)
 - [Migrations that do less](light-migrations.md)
+- [A regression in small commits that was not there](small-commits-regression.md)
 - [Limits on memory](memory-limits.md)
 - [Statements that outgrow memory](spilling.md)
 - [Collations](collations.md)

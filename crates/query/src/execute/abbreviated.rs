@@ -69,7 +69,8 @@ mod tests {
         let make = |n: usize| {
             let number = Numeric::new((n * 7 % 13) as i64 * 10 - 60, (n % 3) as u16);
             let text = format!("{}{}", "a".repeat(n % 2 * 30), n * 11 % 17);
-            let nullable = |value: Value, every| Value::from((n % every != 0).then_some(value));
+            let nullable =
+                |value: Value, every| Value::from((!n.is_multiple_of(every)).then_some(value));
             [
                 nullable(number.into(), 19),
                 nullable(text.into(), 23),
