@@ -27,8 +27,35 @@ which flatters the first line. Every answer was PostgreSQL's.
 | Before | 0.27, with 3 cut off | 0.76, with 4 cut off |
 | The planner | 0.63 | 0.94 |
 | And late decoding, dates and the clock | 0.87 | |
+| And segments, and the second round below | 0.95 | 2.05, of 93 |
+
+The last line was timed straight after PostgreSQL. Its medians are 0.82 and 1.47, and its slowest queries 0.21 (q20) and 0.08 (q37). The mean flatters TPC-DS, where nine queries are over 25 times as fast,
+probably because a condition leaves some small table empty at this scale. Three short ones got slower: q37 from 2 ms to 25, q82 from 2 to 6, and q92 from 6 to 56. That was not looked into.
+All these come from a scratch script. `siding-lab standard` has only run at a twentieth of its size.
+
+## A second round
+
+It followed 32 queries of the kind that an ORM writes, on TPC-H's data. Their mean went only from 0.74 to 0.76.
+
+| Change | Its own gain |
+| --- | --- |
+| A correlated subquery with no index hashes its table once for all runs | From over 4 s to 0.35, where PostgreSQL takes 0.27 |
+| A sort compares the first 24 bytes of its keys as three words (`abbreviated.rs`) | From 1.6 s to 1.1 |
+| `CREATE TABLE` spells its defaults without copying the table for each | 400 defaults: from 1.8 s to 0.3. But 1,500 still take 7.6 s |
+| A hash set for `count(DISTINCT)`, a short way for text in `COPY TO`, and testing a filter's first condition before decoding the rest | Not measured apart |
+
+Seed 7502 also had a statement that took 22 ms before the new planner and over 4 s after it. A constant now counts as one value, and a sample that is the whole table is scaled as such. It is now planned in 77 ms.
+
+## What is left
+
+- Only a scan of the leftmost table uses both cores. Equalities that follow from two others are not found.
+- A sliding window sums its whole frame for each row (0.08). Rows that miss the cache by index, and `DISTINCT` of 3M rows, are at 0.14 to 0.17. That was before segments.
+- The prices of misses were set before segments, too.
+- `chores` at 1M rows had a mean of 0.38, before the second round. Its worst were `TRUNCATE` (5.1 s against 0.03), deleting half a table (9.4 against 0.3) and copying one (4.0 against 0.4).
+  Large writes spend about 30% in looking up each row's version.
 
 ## Checks
 
 The random comparison has tables too small for any of this. So it also ran on a build with every threshold at zero, which turned each semi join round: 20,000 statements of seed 7502, with no difference.
 Seed 7501 has one, on the earlier build too, and it is PostgreSQL's: it drops `a` from an `ORDER BY` over a `CUBE`, because of a condition `a = outer value` below the grouping.
+Seeds 7503 and 7504 ran 8,000 statements each after the second round, with no difference.
