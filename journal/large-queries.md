@@ -41,7 +41,7 @@ It followed 32 queries of the kind that an ORM writes, on TPC-H's data. Their me
 | --- | --- |
 | A correlated subquery with no index hashes its table once for all runs | From over 4 s to 0.35, where PostgreSQL takes 0.27 |
 | A sort compares the first 24 bytes of its keys as three words (`abbreviated.rs`) | From 1.6 s to 1.1 |
-| `CREATE TABLE` spells its defaults without copying the table for each | 400 defaults: from 1.8 s to 0.3. But 1,500 still take 7.6 s |
+| `CREATE TABLE` no longer describes the whole table for each default | 400 defaults: from 1.8 s to 0.3. But 1,500 still take 7.6 s |
 | A hash set for `count(DISTINCT)`, a short way for text in `COPY TO`, and testing a filter's first condition before decoding the rest | Not measured apart |
 
 Seed 7502 also had a statement that took 22 ms before the new planner and over 4 s after it. A constant now counts as one value, and a sample that is the whole table is scaled as such. It is now planned in 77 ms.
