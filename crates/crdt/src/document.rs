@@ -382,6 +382,35 @@ impl Document {
         has_changed
     }
 
+    /// The join of this and `other`, unless that is this.
+    #[inline]
+    pub fn joined(&self, other: Self) -> Option<Self> {
+        // A clone has no room to spare, and would be moved for the first cell that it gains.
+        let with_room = |cells: &[Cell], more: usize| {
+            let mut copy = Vec::with_capacity(cells.len() + more);
+            copy.extend_from_slice(cells);
+            copy
+        };
+        let may_be_beaten = if self.has_rivals() {
+            other.cells.len()
+        } else {
+            0
+        };
+        let mut joined = Self {
+            cells: with_room(
+                &self.cells,
+                if self.is_empty() {
+                    0
+                } else {
+                    other.cells.len()
+                },
+            ),
+            unproven: self.unproven.clone(),
+            rivals: with_room(&self.rivals, may_be_beaten + other.rivals.len()),
+        };
+        joined.join(other).then_some(joined)
+    }
+
     /// See `marks.rs`.
     fn drop_old_marks(&mut self) {
         let mut winners = self.cells.iter().chain(&self.unproven);
@@ -969,6 +998,10 @@ mod tests {
         let mut result = left.clone();
         let changed = result.join(right.clone());
         assert_eq!(changed, result != *left);
+        assert_eq!(
+            left.joined(right.clone()).as_ref(),
+            changed.then_some(&result)
+        );
         result
     }
 

@@ -37,6 +37,9 @@ impl<'a> ItemCells<'a> {
 impl<'a> Difference<'a> {
     #[inline]
     pub fn between(old: &'a Document, new: &'a Document) -> Self {
+        if let Some(insert) = Self::of_insert(old, new) {
+            return insert;
+        }
         let mut difference = Self {
             places: old.places_differing_from(new),
             cells: SmallVec::new(),
@@ -50,6 +53,21 @@ impl<'a> Difference<'a> {
             difference.cells.sort_by_key(|(number, _)| *number);
         }
         difference
+    }
+
+    /// The same for a new row that has just one item, as half of a merge's rows do.
+    #[inline]
+    fn of_insert(old: &Document, new: &'a Document) -> Option<Self> {
+        let place = |cell: &Cell| (cell.scope, cell.place);
+        let only = place(new.cells.first()?);
+        let are_others_empty = new.unproven.is_empty() && new.rivals.is_empty();
+        let is_insert = old.all_cells().next().is_none()
+            && are_others_empty
+            && new.cells.iter().all(|cell| place(cell) == only);
+        is_insert.then(|| Self {
+            places: SmallVec::from_slice(&[only]),
+            cells: new.cells.iter().map(|cell| (1, cell)).collect(),
+        })
     }
 
     #[inline]
@@ -98,11 +116,16 @@ mod tests {
             let mut new = old.clone();
             new.join(change);
             old.partition(|scope| scope.0 != unproven);
-            let difference = Difference::between(&old, &new);
-            prop_assert_eq!(difference.items().count(), old.places_differing_from(&new).len());
-            for ((scope, place), [before, after]) in difference.items() {
-                prop_assert!(before.iter().eq(old.cells_at(scope, place)));
-                prop_assert!(after.iter().eq(new.cells_at(scope, place)));
+            let mut item = new.clone();
+            item.retain(|cell| new.places()[0] == (cell.scope, cell.place));
+            for (old, new) in [(&old, &new), (Document::EMPTY, &new), (Document::EMPTY, &item)] {
+                let difference = Difference::between(old, new);
+                let places = old.places_differing_from(new);
+                prop_assert!(difference.items().map(|(place, _)| place).eq(places));
+                for ((scope, place), [before, after]) in difference.items() {
+                    prop_assert!(before.iter().eq(old.cells_at(scope, place)));
+                    prop_assert!(after.iter().eq(new.cells_at(scope, place)));
+                }
             }
         }
     }

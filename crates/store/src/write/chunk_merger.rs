@@ -176,8 +176,7 @@ impl<'a> Joiner<'a> {
         if !self.only_joins(key, old, &change)? {
             return self.join_any(key, old, change);
         }
-        let mut new = old.clone();
-        Ok(new.join(change).then(|| (new, Sources::new())))
+        Ok(old.joined(change).map(|new| (new, Sources::new())))
     }
 
     /// Whether `change` is a peer's insert that [`Self::join`] would give back as it is.

@@ -109,7 +109,13 @@ pub(crate) fn in_row_except(
         .iter()
         .any(|cell| is_attachment(&cell.value));
     let may_have_refused_null = may_have_refused_null(table, document);
-    for (position, column) in table.columns.iter().enumerate() {
+    let has_suspects = table.layout.computes_columns || has_attachments || may_have_refused_null;
+    let suspects = if has_suspects {
+        &table.columns[..]
+    } else {
+        &[]
+    };
+    for (position, column) in suspects.iter().enumerate() {
         if let Some(generated) = &column.generated {
             if !is_skipped(&generated.bound.columns()) {
                 flaws.extend(in_computed_column(row, position));

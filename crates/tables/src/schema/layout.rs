@@ -49,6 +49,8 @@ pub(crate) struct Layout {
     pub choices: Vec<Choice>,
     /// The positions of the columns that are sums or ever were.
     pub sums: Vec<usize>,
+    /// Whether any column is generated, converted or filled in.
+    pub computes_columns: bool,
     /// What each column reads in a row that has no cell for it.
     pub missing: Vec<Value>,
     /// For each column, whether such a row is listed, since there is no value that it should read.
@@ -122,6 +124,9 @@ impl Layout {
         let positions = cells.iter().map(|(_, position)| *position);
         Self {
             sums: positions.filter(|it| columns[*it].has_been_sum()).collect(),
+            computes_columns: columns.iter().any(|it| {
+                it.generated.is_some() || it.storage.retyped || it.storage.fill.is_some()
+            }),
             cells,
             retired,
             overwritten,
