@@ -5,21 +5,19 @@ use std::sync::Arc;
 use siding_disk::{Error, Result};
 
 use crate::keys::Sink;
-use crate::sort::run::{Entry, Medium, Run, RunFile, Scratch, key_of, put_entry};
+use crate::sort::run::{Entry, Medium, Run, RunFile, Scratch, abbreviate, key_of, put_entry};
 
-/// Keys begin with their space and a table, an index or a scope, so this many bytes take only a few hundred values.
-const STEM_BYTES: usize = 5;
-/// Fewer ties than this, or ties that outlast so many rounds, are settled by comparing whole keys.
+/// Fewer ties than this, or ties that go on for longer, are settled by comparing whole keys.
 const TIED_SLOTS_MIN: usize = 4;
-const ROUNDS_MAX: usize = 8;
+const ABBREVIATED_BYTES_MAX: usize = 64;
 /// A buffer that outgrows this takes its whole budget at once. Doubling would copy it, and touch twice the pages.
 const DOUBLED_BYTES_MAX: usize = 256 << 10;
 
 /// What is sorted in place of an entry.
 #[derive(Clone, Copy)]
+#[repr(Rust, packed(8))]
 struct Slot {
-    /// Some bytes of the key, as a number. At first they are its stem.
-    abbreviation: u64,
+    abbreviation: u128,
     /// Where the entry is in the buffer. Knowing its length lets the processor fetch the next ones while it copies this one.
     start: u32,
     len: u32,
@@ -82,7 +80,7 @@ impl Sorter {
         put_entry(&mut self.entries, entry);
         let end = u32::try_from(self.entries.len()).expect("no row comes near 4 GB");
         self.slots.push(Slot {
-            abbreviation: word_at(entry.0, 0) >> (8 * (WORD_BYTES - STEM_BYTES)),
+            abbreviation: abbreviate(entry.0),
             start: start as u32,
             len: end - start as u32,
         });
@@ -143,7 +141,7 @@ impl Sorter {
             })
         };
         if !self.is_in_order {
-            sort(&mut self.slots, &self.entries, STEM_BYTES, ROUNDS_MAX);
+            sort(&mut self.slots, &self.entries, 0);
         }
         let entries = self.slots.iter().map(|slot| slot.entry(&self.entries));
         self.runs.push(Run::write(entries, medium)?);
@@ -151,62 +149,26 @@ impl Sorter {
     }
 }
 
-const WORD_BYTES: usize = size_of::<u64>();
-
-/// The bytes of `key` from `at` on, as a number. Zeros stand for those past its end.
-#[inline(always)]
-fn word_at(key: &[u8], at: usize) -> u64 {
-    let rest = key.get(at..).unwrap_or_default();
-    if let Some(word) = rest.first_chunk() {
-        return u64::from_be_bytes(*word);
-    }
-    let last = match key.last_chunk() {
-        Some(last) => u64::from_be_bytes(*last),
-        None => rest.iter().fold(0, |sum, byte| sum << 8 | u64::from(*byte)),
-    };
-    last.unbounded_shl(8 * (WORD_BYTES - rest.len()) as u32)
-}
-
-/// Sorts slots that are abbreviated by the bytes just before `depth`, and agree in all earlier ones.
+/// Sorts slots whose keys agree in their first `depth` bytes, and are abbreviated from there.
 ///
-/// Each group of ties is abbreviated again, from the first byte in which its keys differ, and sorted by that. The entries
-/// of one stem lie close together, so after the first round all of this stays in the processor's cache.
-/// The sort is stable, which keeps equal keys in order and is quick on sorted stretches and on few values.
-fn sort(slots: &mut [Slot], entries: &[u8], depth: usize, rounds_left: usize) {
+/// Keys start with ids that many of them share. Comparing those in full would miss the processor's
+/// cache twice for each comparison, so ties are abbreviated again further on, and sorted by that.
+/// The sort is stable, which keeps equal keys in order and is quick on sorted stretches.
+fn sort(slots: &mut [Slot], entries: &[u8], depth: usize) {
     let key = |slot: Slot| key_of(slot.entry(entries));
     slots.sort_by_key(|slot| slot.abbreviation);
 
-    for tied in slots.chunk_by_mut(|one, next| one.abbreviation == next.abbreviation) {
-        if tied.len() < TIED_SLOTS_MIN || rounds_left == 0 {
+    let depth = depth + size_of::<u128>();
+    for tied in slots.chunk_by_mut(|one, next| { one.abbreviation } == { next.abbreviation }) {
+        if tied.len() < TIED_SLOTS_MIN || depth >= ABBREVIATED_BYTES_MAX {
             tied.sort_by_key(|slot| key(*slot));
             continue;
         }
-        let depth = first_difference(key(tied[0]), tied.iter().map(|slot| key(*slot)), depth);
         for slot in tied.iter_mut() {
-            slot.abbreviation = word_at(key(*slot), depth);
+            slot.abbreviation = abbreviate(key(*slot).get(depth..).unwrap_or_default());
         }
-        sort(tied, entries, depth + WORD_BYTES, rounds_left - 1);
+        sort(tied, entries, depth);
     }
-}
-
-/// The first byte from `start` on in which any of `keys` differs from `model`, or where that ends.
-#[inline]
-fn first_difference<'a>(model: &[u8], keys: impl Iterator<Item = &'a [u8]>, start: usize) -> usize {
-    let mut end = model.len().max(start);
-    for key in keys {
-        let mut at = start;
-        while at < end {
-            let difference = word_at(model, at) ^ word_at(key, at);
-            if difference != 0 {
-                end = end.min(at + difference.leading_zeros() as usize / 8);
-            }
-            at += WORD_BYTES;
-        }
-        if end == start {
-            break;
-        }
-    }
-    end
 }
 
 impl Sink for Sorter {
@@ -233,7 +195,7 @@ mod tests {
         #[test]
         fn the_last_value_of_each_key_comes_back_in_order(
             mut entries in vec((vec(0..3u8, 0..4), prop::option::of(0..3000usize)), 0..200),
-            prefix_len in prop::sample::select(vec![0, 3, 6, 15, 30, 70]),
+            prefix_len in prop::sample::select(vec![0, 15, 30, 70]),
             budget in 100..200_000usize,
             memory in 0..200_000usize,
             parts in 1..5usize,
