@@ -34,6 +34,7 @@ mod roles;
 mod runner;
 mod settings;
 mod statement;
+mod vacuum;
 
 // Built-in functions and relations.
 mod administration;
@@ -46,6 +47,7 @@ mod totals;
 mod unattended;
 
 pub use activity::Watch;
+pub use ageing::{Archived, WriteArchive};
 pub use client::{Client, Field, Format, Notice, Notification, Reply, TransactionStatus};
 pub use engine::{Engine, Startup};
 pub use logins::{Login, Verifier};

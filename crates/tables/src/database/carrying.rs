@@ -17,10 +17,11 @@ use siding_members::{QUARTER, Roster};
 use siding_store::{
     ColumnId, Document, Dot, Location, NotePage, RowKey, ScopeId, ScopeSet, Store, TableId, Week,
 };
-use siding_values::{Expr, NoSession, Result, SqlState};
+use siding_values::{Expr, NoSession, Result, SqlState, bail};
 
 use super::Database;
 use crate::conflicts::verify::children_of;
+use crate::derive::earlier_rows::{Call, call_for, calls};
 use crate::derive::note::Note;
 use crate::errors::{from_members, from_store};
 use crate::read::locator::key_in;
@@ -29,7 +30,7 @@ use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::identity::stable_hash;
 use crate::schema::catalog::{Oid, Table};
 use crate::schema::keys::Link;
-use crate::schema::layout::{Decoder, LazyRow, RowBuffers, evaluate};
+use crate::schema::layout::{Decoder, evaluate};
 use crate::schema::retention;
 use crate::schema::scopes::{self, DEPTH_MAX};
 
@@ -37,6 +38,7 @@ use crate::schema::scopes::{self, DEPTH_MAX};
 const REVIEWED: &[u8] = b"ageing/reviewed";
 /// How many rows' referrers are looked for together.
 const CANDIDATES_AT_ONCE: usize = 200_000;
+const LEADERS_AT_ONCE: usize = 1024;
 /// When a row leaves that is in no period.
 const NEVER: Week = Week(u16::MAX);
 
@@ -49,21 +51,8 @@ impl Database {
             return Ok(false);
         };
         carrier.cut_off = cut_off.unwrap_or_default();
-        let tables = snapshot
-            .catalog()
-            .tables()
-            .filter(|it| carrier.may_keep_rows_of(it));
-        let tables = BTreeSet::from_iter(tables.map(|it| TableId(it.oid)));
-        for &period in periods.iter().filter(|_| !tables.is_empty()) {
-            let mut candidates = BTreeSet::new();
-            for item in snapshot.stored.item_keys(period, Dot::MIN..=Dot::MAX) {
-                let (_, key) = item.map_err(from_store)?;
-                candidates.extend(tables.contains(&key.table).then_some(key));
-                if candidates.len() == CANDIDATES_AT_ONCE {
-                    carrier.judge(std::mem::take(&mut candidates))?;
-                }
-            }
-            carrier.judge(candidates)?;
+        for &period in periods {
+            carrier.judge_period(period)?;
         }
         carrier.commit(self.store())
     }
@@ -108,7 +97,7 @@ impl Database {
         store.commit(draft).map(drop).map_err(from_store)
     }
 
-    fn background_snapshot(&self) -> Snapshot {
+    pub(super) fn background_snapshot(&self) -> Snapshot {
         let (interrupt, interpreter) = (self.checker.interrupt(), self.checker.interpreter());
         Snapshot::committed(self.store().snapshot(), interrupt, interpreter)
     }
@@ -167,6 +156,61 @@ pub(super) fn carry_noted(store: &Store, snapshot: &Snapshot, pages: &[NotePage]
     carrier.commit(store).map(drop)
 }
 
+/// Carries the rows of `call` that must stay.
+pub(super) fn carry_listed(store: &Store, snapshot: &Snapshot, call: &Call) -> Result<()> {
+    let Some(mut carrier) = Carrier::new(store, snapshot)? else {
+        return Ok(());
+    };
+    carrier.judge_listed(call)?;
+    carrier.commit(store).map(drop)
+}
+
+/// The leaders that would have to be carried if `call` were made.
+pub(super) fn needed_among(
+    store: &Store,
+    snapshot: &Snapshot,
+    call: Call,
+) -> Result<BTreeSet<RowKey>> {
+    let call = Arc::new(call);
+    let Some(mut carrier) = Carrier::new(store, snapshot)? else {
+        return Ok(call.leaders(&snapshot.stored)?.collect());
+    };
+    carrier.calls.push(Arc::clone(&call));
+    carrier.judge_listed(&call)?;
+    carrier.keep_families()?;
+    Ok(carrier.carried.into_keys().collect())
+}
+
+/// The rows of the `periods` that are being retired which must stay: those that are needed or `incomplete`, with all that goes with them.
+pub(super) fn not_to_be_retired(
+    store: &Store,
+    snapshot: &Snapshot,
+    periods: &[ScopeId],
+    incomplete: impl Iterator<Item = RowKey>,
+    check: &dyn Fn() -> Result<()>,
+) -> Result<BTreeSet<RowKey>> {
+    let Some(mut carrier) = Carrier::new(store, snapshot)? else {
+        return Ok(BTreeSet::new());
+    };
+    let catalog = snapshot.catalog();
+    let keys = catalog.tables().flat_map(|it| &it.constraints);
+    // The tables that only depots have count too.
+    carrier.links = Vec::from_iter(keys.filter_map(|it| catalog.link(it)));
+    (carrier.links).retain(|it| !it.decides_scope() && retention::ages(catalog, it.parent));
+    carrier.calls.clear();
+    carrier.retiring = Some(periods.iter().copied().collect());
+    for &period in periods {
+        check()?;
+        carrier.judge_period(period)?;
+    }
+    for key in incomplete {
+        carrier.keep(key)?;
+    }
+    carrier.keep_families()?;
+    let leaders = carrier.carried.keys().copied().collect();
+    Ok(carrier.families(leaders)?.into_iter().collect())
+}
+
 fn unless_of(table: &Table) -> Option<&str> {
     table.retention.as_ref()?.unless.as_deref()
 }
@@ -186,7 +230,9 @@ struct Carrier<'a> {
     carried: BTreeMap<RowKey, ScopeId>,
     /// The rows whose followers, and all that those refer to, are yet to be seen to.
     queue: Vec<RowKey>,
-    buffers: RowBuffers,
+    calls: Vec<Arc<Call>>,
+    /// If rows are judged for `siding.retire`: its periods. They then count as one, and no other as leaving.
+    retiring: Option<BTreeSet<ScopeId>>,
 }
 
 impl<'a> Carrier<'a> {
@@ -215,15 +261,19 @@ impl<'a> Carrier<'a> {
             exceptions: HashMap::default(),
             carried: BTreeMap::new(),
             queue: Vec::new(),
-            buffers: RowBuffers::default(),
+            calls: calls(stored)?,
+            retiring: None,
         }))
     }
 
-    /// Whether anything could keep a row of `table` beyond its period.
-    fn may_keep_rows_of(&self, table: &Table) -> bool {
-        unless_of(table).is_some()
-            || self.links.iter().any(|it| it.parent.oid == table.oid)
-            || self.has_ruled_children(table)
+    /// Those of which anything could keep a row beyond its period.
+    fn tables_to_judge(&self) -> BTreeSet<TableId> {
+        let tables = self.snapshot.catalog().tables().filter(|table| {
+            unless_of(table).is_some()
+                || self.links.iter().any(|it| it.parent.oid == table.oid)
+                || self.has_ruled_children(table)
+        });
+        tables.map(|it| TableId(it.oid)).collect()
     }
 
     fn has_ruled_children(&self, table: &Table) -> bool {
@@ -245,6 +295,14 @@ impl<'a> Carrier<'a> {
 
     /// The week in which `scope` leaves the tablets, and the last in which a period of its region has.
     fn weeks_of(&self, scope: ScopeId) -> Result<(Week, Week)> {
+        if let Some(retiring) = &self.retiring {
+            let week = if retiring.contains(&scope) {
+                self.last_leaving
+            } else {
+                NEVER
+            };
+            return Ok((week, self.last_leaving));
+        }
         let periods = self
             .snapshot
             .reader
@@ -258,16 +316,70 @@ impl<'a> Carrier<'a> {
         }))
     }
 
-    /// When a row is to leave, if that is soon or has been.
-    fn leaving_week(&self, row: &Document) -> Result<Option<Week>> {
-        let week = row.scope().map(|it| self.weeks_of(it)).transpose()?;
-        Ok(week.map(|it| it.0).filter(|it| *it <= self.last_leaving))
+    /// The same for a row, which may be an earlier one that a call lists.
+    fn weeks_of_row(&self, key: RowKey, row: &Document) -> Result<(Week, Week)> {
+        let (week, cut_off) = self.weeks_of(row.scope().unwrap_or(ScopeId::GLOBAL))?;
+        if let Some((call, leader)) = call_for(&self.calls, &self.snapshot.stored, (key, row))?
+            && let Some((table, its_row)) = self.read(leader)?
+            // A late write may have made it young again.
+            && retention::due_of(table, leader.row, &its_row).is_some_and(|it| it <= call.terms.week)
+        {
+            return Ok((call.terms.week, cut_off));
+        }
+        Ok((week, cut_off))
     }
 
-    fn due(&mut self, table: &Table, key: RowKey, row: &Document) -> Option<Week> {
-        let (rule, position) = table.retention_rule()?;
-        let mut row = LazyRow::new(table, key.row, row, &mut self.buffers);
-        rule.due(&row.with(&[position])[position])
+    /// When a row is to leave, if that is soon or has been.
+    fn leaving_week(&self, key: RowKey, row: &Document) -> Result<Option<Week>> {
+        let (week, _) = self.weeks_of_row(key, row)?;
+        Ok(Some(week).filter(|it| *it <= self.last_leaving))
+    }
+
+    /// Keeps those of the rows of `period` that must not leave.
+    fn judge_period(&mut self, period: ScopeId) -> Result<()> {
+        let (tables, mut candidates) = (self.tables_to_judge(), BTreeSet::new());
+        if tables.is_empty() {
+            return Ok(());
+        }
+        for item in self.snapshot.stored.item_keys(period, Dot::MIN..=Dot::MAX) {
+            let (_, key) = item.map_err(from_store)?;
+            candidates.extend(tables.contains(&key.table).then_some(key));
+            if candidates.len() == CANDIDATES_AT_ONCE {
+                self.judge(std::mem::take(&mut candidates))?;
+            }
+        }
+        self.judge(candidates)
+    }
+
+    /// These leaders, which are in order, and their followers.
+    fn families(&self, mut generation: Vec<RowKey>) -> Result<Vec<RowKey>> {
+        let (catalog, mut rows) = (self.snapshot.catalog(), Vec::new());
+        for _ in 0..DEPTH_MAX {
+            rows.extend(&generation);
+            generation = (self.snapshot.stored.children(&generation)).map_err(from_store)?;
+            generation.retain(|key| {
+                catalog
+                    .table(key.table.0)
+                    .is_some_and(|it| it.retention.is_none())
+            });
+            generation.sort_unstable();
+        }
+        Ok(rows)
+    }
+
+    /// The same for the rows of `call`.
+    fn judge_listed(&mut self, call: &Call) -> Result<()> {
+        let tables = self.tables_to_judge();
+        let mut leaders = call.leaders(&self.snapshot.stored)?.peekable();
+        let mut candidates = BTreeSet::new();
+        while leaders.peek().is_some() && !tables.is_empty() {
+            let rows = self.families(leaders.by_ref().take(LEADERS_AT_ONCE).collect())?;
+            candidates.extend(rows.iter().filter(|it| tables.contains(&it.table)));
+            if candidates.len() >= CANDIDATES_AT_ONCE {
+                self.judge(std::mem::take(&mut candidates))?;
+            }
+        }
+        self.judge(candidates)
     }
 
     /// Keeps those of `candidates` that are leaving and must not.
@@ -277,7 +389,7 @@ impl<'a> Carrier<'a> {
             let Some((table, row)) = self.read(key)? else {
                 continue;
             };
-            if self.leaving_week(&row)?.is_none() {
+            if self.leaving_week(key, &row)?.is_none() {
                 continue;
             }
             self.keep_if_excepted(table, key, &row)?;
@@ -322,7 +434,7 @@ impl<'a> Carrier<'a> {
         let Some(sql) = unless_of(table) else {
             return Ok(());
         };
-        if self.leaving_week(row)?.is_none() {
+        if self.leaving_week(key, row)?.is_none() {
             return Ok(());
         }
         if !self.exceptions.contains_key(&table.oid) {
@@ -358,15 +470,16 @@ impl<'a> Carrier<'a> {
         key: RowKey,
         row: &Document,
     ) -> Result<()> {
-        let Some(scope) = row
+        let is_off_tablets = |it| [ScopeId::DEPOTS, ScopeId::LOCAL].contains(&it);
+        if row
             .scope()
-            .filter(|it| ![ScopeId::DEPOTS, ScopeId::LOCAL].contains(it))
-        else {
+            .is_none_or(|it| is_off_tablets(it) && self.retiring.is_none())
+        {
             return Ok(());
-        };
-        let (week, cut_off) = self.weeks_of(scope)?;
+        }
+        let (week, cut_off) = self.weeks_of_row(key, row)?;
         // One whose time is too far ahead for any period is in its parent's.
-        let week = week.max(self.due(table, key, row).unwrap_or_default());
+        let week = week.max(retention::due_of(table, key.row, row).unwrap_or_default());
         self.keep_parents((table, key, row), (week, cut_off))
     }
 
@@ -384,7 +497,7 @@ impl<'a> Carrier<'a> {
             && let Some(parent) = row.location().and_then(|it| it.parent)
             && let Some((_, its_row)) = self.read(parent)?
         {
-            parents.extend(self.leaving_week(&its_row)?.map(|it| (parent, it)));
+            parents.extend(self.leaving_week(parent, &its_row)?.map(|it| (parent, it)));
         }
         for link in self.links.iter().filter(|it| it.child.oid == table.oid) {
             if let Some(parent_key) = key_in(link, key.row, row)? {
@@ -406,7 +519,7 @@ impl<'a> Carrier<'a> {
         for parent in self.snapshot.parents(link, key)? {
             let key = link.parent.key(parent);
             if let Some((_, row)) = self.read(key)? {
-                leaving.extend(self.leaving_week(&row)?.map(|week| (key, week)));
+                leaving.extend(self.leaving_week(key, &row)?.map(|week| (key, week)));
             }
         }
         Ok(leaving)
@@ -421,7 +534,7 @@ impl<'a> Carrier<'a> {
             };
             let Some(location) = row
                 .location()
-                .filter(|_| matches!(self.leaving_week(&row), Ok(Some(_))))
+                .filter(|_| matches!(self.leaving_week(key, &row), Ok(Some(_))))
             else {
                 break;
             };
@@ -439,6 +552,12 @@ impl<'a> Carrier<'a> {
             )? {
                 self.carried.insert(key, period);
                 self.queue.push(key);
+            } else if self.retiring.is_some() || !self.calls.is_empty() {
+                // To go on would delete a row that is needed.
+                bail!(
+                    OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "no period is open to carry a row to"
+                );
             }
             break;
         }
@@ -484,21 +603,26 @@ impl<'a> Carrier<'a> {
     /// Whether a child with a rule of its own has no period for its time, and so must be taken to its parent's, which leaves in
     /// `week`. The store does not do that within a region.
     fn waits_for_parent(
-        &mut self,
+        &self,
         table: &Table,
         key: RowKey,
         row: &Document,
         week: Week,
     ) -> Result<bool> {
-        let (own, _) = self.weeks_of(row.scope().unwrap_or(ScopeId::GLOBAL))?;
-        Ok(own < week && self.due(table, key, row).is_none_or(|due| due > own))
+        let (own, _) = self.weeks_of_row(key, row)?;
+        Ok(own < week && retention::due_of(table, key.row, row).is_none_or(|due| due > own))
+    }
+
+    fn keep_families(&mut self) -> Result<()> {
+        while let Some(leader) = self.queue.pop() {
+            self.keep_family(leader)?;
+        }
+        Ok(())
     }
 
     /// Tells whether any row was carried. They go in one transaction, so that none comes back without those that it refers to.
     fn commit(mut self, store: &Store) -> Result<bool> {
-        while let Some(leader) = self.queue.pop() {
-            self.keep_family(leader)?;
-        }
+        self.keep_families()?;
         if self.carried.is_empty() {
             return Ok(false);
         }
