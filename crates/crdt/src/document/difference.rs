@@ -37,9 +37,6 @@ impl<'a> ItemCells<'a> {
 impl<'a> Difference<'a> {
     #[inline]
     pub fn between(old: &'a Document, new: &'a Document) -> Self {
-        if let Some(insert) = Self::of_insert(old, new) {
-            return insert;
-        }
         let mut difference = Self {
             places: old.places_differing_from(new),
             cells: SmallVec::new(),
@@ -53,21 +50,6 @@ impl<'a> Difference<'a> {
             difference.cells.sort_by_key(|(number, _)| *number);
         }
         difference
-    }
-
-    /// The same for a new row that has just one item, as half of a merge's rows do.
-    #[inline]
-    fn of_insert(old: &Document, new: &'a Document) -> Option<Self> {
-        let place = |cell: &Cell| (cell.scope, cell.place);
-        let only = place(new.cells.first()?);
-        let are_others_empty = new.unproven.is_empty() && new.rivals.is_empty();
-        let is_insert = old.all_cells().next().is_none()
-            && are_others_empty
-            && new.cells.iter().all(|cell| place(cell) == only);
-        is_insert.then(|| Self {
-            places: SmallVec::from_slice(&[only]),
-            cells: new.cells.iter().map(|cell| (1, cell)).collect(),
-        })
     }
 
     #[inline]
