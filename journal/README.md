@@ -29,6 +29,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [The storage engine](storage-engine.md)
 - [How rows lie on disk: packs](row-layout.md)
 - [Bulk rows outside RocksDB: segments](segments.md)
+- [The bytes of a segment, and how rows are read from layers](segment-files.md)
 - [Publishing without a stall](publishing.md)
 - [One pipeline in the store's write path](write-pipeline.md)
 - [A cache of key ranges above RocksDB](page-cache.md)
