@@ -15,7 +15,7 @@ above it, and the best of five runs.
   and a scan compares no keys. The price is small groups where the ids of one series were born in many scopes, as in rows of 0.1.0. That
   was not measured.
 - **Twelve rows or more become a pack**, as before, so scans still read by column. The lab's records take 148 bytes, and 65 when stored.
-- **LZ4 only where it halves a group.** Few of the lab's packs pass, so a restored tablet takes 136 MB against 120, and the table below
+- **LZ4 only where it halves a group.** So a restored tablet takes 136 MB against 120, and the table below
   270 against 242. Decompressing packs was a large part of what a look-up cost.
 - **`pread`, and no mapping.** A bad sector in a mapped file kills the process. The kernel is now about half of a look-up.
 
@@ -67,7 +67,7 @@ A look-up that misses the page cache now hands a query the packed row, and keeps
 
 ## A test that failed: the queue
 
-`siding-lab reads` found `SELECT min(id)` on a queue passing 4,420 keys again and again. A medium change with a layer drops cached pages, which
+`siding-lab reads` found `SELECT min(id)` on a queue passing 4,420 keys again and again. By our reading, a medium change with a layer drops cached pages, which
 makes the cache unwelcoming for a while. A page was then kept only if reading it had taken 300 µs, and this one took about that long. The first
 guesses were a fold, and then dead index entries. They were loose markers, which RocksDB counts as live. The fix for dead entries made the test pass
 by luck, which showed in a first read that passed twice as many keys. A page is now kept by the count of either.

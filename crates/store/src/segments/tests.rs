@@ -366,7 +366,7 @@ fn wrong_bytes_under_a_right_checksum_never_panic() {
         let mut forged = Vec::new();
         frame::put(&mut forged, |out| {
             out.extend(contents);
-            tag ^ random.random_range(0..16u8) * u8::from(turn % 11 == 0)
+            tag ^ (random.random_range(0..16u8) * u8::from(turn % 11 == 0))
         });
         let checksum = frame::salt(&mut forged, range.start as u32);
         victim.segment.listing.seal = if tag == frame::FOOTER { checksum } else { seal };
