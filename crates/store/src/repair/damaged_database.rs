@@ -30,7 +30,7 @@ use crate::repair::damaged_segments::{DamagedSegments, LayeredRow, ReadableList}
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::rocks::file_list::{Edit, ListedFile, table_name};
 use crate::rocks::log_files::{
-    is_list_damaged, logs, read_around_bad_sectors, sound_end, sound_writes,
+    ends_of_writes, is_list_damaged, logs, read_around_bad_sectors, sound_end, sound_writes,
 };
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
@@ -239,8 +239,12 @@ impl DamagedDatabase {
 
     /// Every write to the log is counted and numbered (see `count_logged_writes`), which shows whether any is gone.
     fn read_logs(&mut self, rows: &Path) -> Result<()> {
+        let mut skips_a_write = false;
         for log in logs(rows) {
-            for write in sound_writes(&read_around_bad_sectors(&log)?) {
+            let bytes = read_around_bad_sectors(&log)?;
+            let before_flaw = ends_of_writes(&bytes).len();
+            for (index, write) in sound_writes(&bytes).enumerate() {
+                skips_a_write |= index >= before_flaw;
                 self.logged.extend(changes_of(&write).unwrap_or_default());
             }
         }
@@ -272,7 +276,12 @@ impl DamagedDatabase {
         let is_last_known = !numbers.is_empty() || !self.gaps.iter().any(may_hide_last);
         let ends_early = stated < Level::read(rows).writes
             && (is_last_known || self.lacks_a_noted_head(rows)?);
-        if has_hole || ends_early || (has_counts && added_up < stated) || stated == 0 {
+        let lacks_earlier_write = if has_counts {
+            added_up < stated
+        } else {
+            skips_a_write
+        };
+        if has_hole || ends_early || lacks_earlier_write || stated == 0 {
             self.gaps.push((Gap::everything(), u64::MAX));
             self.intact_before = self.intact_before.min(self.first_change_not_logged());
         }
