@@ -20,7 +20,7 @@ UNDO = "SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE operat
 
 def await_collection(f, node):
     """A file that no row has ever referred to shows when the collector has been round."""
-    photo = files(node)[0]
+    photo = next(path for path in files(node) if not path.suffix)  # The collector passes over a name that it cannot read.
     for _ in range(2):
         stray = photo.with_name(photo.name + "1")
         stray.touch()
