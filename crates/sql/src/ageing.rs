@@ -76,6 +76,19 @@ pub(crate) struct Outlook<'a> {
     depots: Vec<(NodeId, ScopeSet)>,
 }
 
+pub(crate) fn start(engine: &Engine) {
+    let database = std::sync::Arc::downgrade(&engine.database);
+    let carry = move |periods: &BTreeSet<ScopeId>, since| {
+        if let Some(Err(error)) = database
+            .upgrade()
+            .map(|it| it.carry_own_inserts(periods, since))
+        {
+            tracing::warn!(%error, hint = "the head office brings it back", "could not keep this tablet's open work as its period leaves");
+        }
+    };
+    engine.network.carry_own_inserts_by(Box::new(carry));
+}
+
 impl Engine {
     /// Says how `siding.retire` writes its archive. Call it once, before any session begins.
     pub fn archive_with(&self, write: Box<WriteArchive>) {
