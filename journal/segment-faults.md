@@ -34,16 +34,30 @@ The name now also has the count of the log's writes, which the watermark vouches
 ## The upgrade
 
 Packs are copied into one layer in the twin, and loose keys stay as they are. The twin's own compaction is off meanwhile, since its tables are hard links and it would free nothing.
-One compaction at the end drops the packs if there is room. Without it they took half of the folder, and each merge stepped over them.
+One compaction at the end drops the packs if there is room. Without it they stayed in the tables, and a profile showed merges stepping over them.
 
-UPGRADE_FIGURES
+| on a busy machine, with incremental builds | time | CPU | folder before, at most, after |
+| --- | --- | --- | --- |
+| 4M rows with 47 bytes of text and two indexes, on four cores and in memory; three runs | 10.8 to 11.9 s, of which 2 to move the rows | 17 to 18 s | 321, 696 to 706, 384 MB |
+| A depot of the lab with 40M rows; one run | 121 s, of which 30 to move the rows | | |
+| `VACUUM FULL` of the first; three runs | 4.5 to 5.3 s | | 384, 615 to 625, 384 MB |
+
+We had guessed that segments would be no larger than their packs. But they are compressed only where that halves them, and the first folder grew by a fifth. So the upgrade now asks for twice the folder in free space, and not once.
+
+**An interrupted upgrade begins again.** Keeping the twin would save only the moving, a quarter of two minutes, since the comparison of derived keys is one step. It would need proof that the earlier release has not run meanwhile, and a way to tell the twin's damage from the folder's.
 
 **Found by reading.** A release that found `rows.upgraded/` beside its own `FORMAT` took it for its own finished twin. So after a kill between two renames, 0.6.0 would have put a folder of format 12 in the place of its own, and shown
 no row that was in a segment. The twin now has its format in its name. The other way round, a twin that an earlier release had decided on was thrown away, even if `rows/` had already gone.
 
 ## Tests
 
-TEST_FIGURES
+| what | runs | outcome |
+| --- | --- | --- |
+| The old store and the new on the same random commits, merges, moves, collections and lost scopes (`random_work.rs`) | 100 seeds | 85 have the same digest of documents, entries and fingerprints. The other 15 differ between runs of the old store too. In all 100, nodes with segments equal one with none. |
+| A folder put together from just before and just after a change to the list (`segment_faults.rs`) | 40 seeds of 16 steps | Always one whole state, and no stray file. |
+| One or two files harmed at random, with replaced segments left lying about | HARM_SEEDS seeds of 12 harms | No wrong read. Two salvages lost writes and listed nothing, both through [an old bug](bugs/store-401-a-bad-block-hid-a-short-log.md). |
+| A real node harmed at each call that syncs, links, renames or deletes a file or writes a segment, through a merge and `VACUUM FULL` (`cases_store_segments.py`) | EVERY_STEP | |
+| The fault run with only faults of the disk | 5 runs of 40 to 60 s | No violation, but they damaged only three files. |
 
 **Tests that had silently become weaker.** Rows no longer count towards the size that decides between the log and an ingestion, so commits of 5,000 rows stopped making tables. Three cases broke, one skipped itself, and the
 others passed without meeting what they were for. They now commit enough. The helper that loses "the newest table" had likewise begun to leave that table's rows behind, and now takes their segments too.
@@ -51,3 +65,9 @@ others passed without meeting what they were for. They now commit enough. The he
 **Each rule was switched off in turn.** Five of six then failed a test. No test fails without the rule that a lost list makes every row a gap, because in each that we could build the lost table spans the graves too.
 
 **The build misled us once.** Copies of one incremental cache shared their files, and a build of the old store came out with the new one's code in it. The comparison above is from a clean cache.
+
+## What is left
+
+- A snapshot keeps whole segments, where RocksDB kept only the overwritten rows. A rewrite is due once a quarter has changed, so transactions that stay open through several rewrites can each keep a copy of the rows.
+- Without its list, a salvage calls every local table that has rows possibly incomplete.
+- Nothing makes a power cut undo a renaming but the test that does so by hand, since ext4 commits all of them with any fsync.
