@@ -29,6 +29,9 @@ Every row counts as lying in a gap, so the items and the note of collected place
 **The wrong guess** was that a sequence number is enough. A commit through the log whose record is lost leaves no later number, and the salvage then passed over a sound file with all of its rows.
 The name now also has the count of the log's writes, which the watermark vouches for.
 
+**A second wrong guess** was that ext4 would commit the renaming with the next fsync. That of the log changes no metadata, and commits nothing else. After a power cut at three of the steps a listed file thus had its first name again.
+The node read it, but a salvage that later lost the list would have passed over it. A start now renames it.
+
 **Segments are easier to salvage than tables.** Their index names each row, so a bad block costs exactly its rows, and nothing if they had been overwritten.
 
 ## The upgrade
@@ -55,8 +58,9 @@ no row that was in a segment. The twin now has its format in its name. The other
 | --- | --- | --- |
 | The old store and the new on the same random commits, merges, moves, collections and lost scopes (`random_work.rs`) | 100 seeds | 85 have the same digest of documents, entries and fingerprints. The other 15 differ between runs of the old store too. In all 100, nodes with segments equal one with none. |
 | A folder put together from just before and just after a change to the list (`segment_faults.rs`) | 40 seeds of 16 steps | Always one whole state, and no stray file. |
-| One or two files harmed at random, with replaced segments left lying about | HARM_SEEDS seeds of 12 harms | No wrong read. Two salvages lost writes and listed nothing, both through [an old bug](bugs/store-401-a-bad-block-hid-a-short-log.md). |
-| A real node harmed at each call that syncs, links, renames or deletes a file or writes a segment, through a merge and `VACUUM FULL` (`cases_store_segments.py`) | EVERY_STEP | |
+| One or two files harmed at random, with replaced segments left lying about | About 500 seeds of 12 harms | No wrong read. Two salvages lost writes and listed nothing, both through [an old bug](bugs/store-401-a-bad-block-hid-a-short-log.md). Seeds 100 to 499 passed after its fix. |
+| A real node harmed at each call that syncs, links, renames or deletes a file or writes a segment, through a merge and `VACUUM FULL` (`cases_store_segments.py`) | About 143 steps each for a kill, one `EIO`, a full disk and a power cut on ext4 | Nothing lost or torn. The power cut found the name that is described below. |
+| The same through the upgrade of a folder with packs | About 115 steps each for a full disk and a power cut | Whole, and until `FORMAT` changes 0.6.0 still opens it. |
 | The fault run with only faults of the disk | 5 runs of 40 to 60 s | No violation, but they damaged only three files. |
 
 **Tests that had silently become weaker.** Rows no longer count towards the size that decides between the log and an ingestion, so commits of 5,000 rows stopped making tables. Three cases broke, one skipped itself, and the
@@ -70,4 +74,3 @@ others passed without meeting what they were for. They now commit enough. The he
 
 - A snapshot keeps whole segments, where RocksDB kept only the overwritten rows. A rewrite is due once a quarter has changed, so transactions that stay open through several rewrites can each keep a copy of the rows.
 - Without its list, a salvage calls every local table that has rows possibly incomplete.
-- Nothing makes a power cut undo a renaming but the test that does so by hand, since ext4 commits all of them with any fsync.

@@ -174,6 +174,10 @@ impl Engine {
         let layers = open_segments(&db, &segment_folder)?;
         if read_only.is_none() {
             segment_folder.remove_unlisted()?;
+            // A power cut may have undone a renaming, and a salvage with no list would pass over that file.
+            for segment in layers.segments() {
+                _ = segment.file().name_after(REWRITTEN);
+            }
         }
         let mut resident = options.clone();
         resident.set_block_based_table_factory(&table_options(&blocks, Metadata::Resident));

@@ -33,6 +33,7 @@ pub(crate) struct Moment {
 }
 
 /// That of a file which a rewrite has made. It brings no change, so it does no harm if it was never listed.
+/// So is that of one which a start has found on the list under its first name.
 pub(crate) const REWRITTEN: Moment = Moment {
     sequence: 0,
     writes: 0,

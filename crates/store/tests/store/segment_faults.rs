@@ -128,6 +128,7 @@ fn a_crash_before_or_after_a_change_to_the_list_leaves_one_whole_state_and_no_st
                 count_segments(&rows_of(&node)),
                 count_segments(after.path())
             );
+            assert!(files_of_kind(&rows_of(&node), "new").is_empty());
             node.store.read_through().unwrap();
             node.assert_sound();
             node = put_back(node, &after, |_| ());
