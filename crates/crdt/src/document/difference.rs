@@ -98,11 +98,16 @@ mod tests {
             let mut new = old.clone();
             new.join(change);
             old.partition(|scope| scope.0 != unproven);
-            let difference = Difference::between(&old, &new);
-            prop_assert_eq!(difference.items().count(), old.places_differing_from(&new).len());
-            for ((scope, place), [before, after]) in difference.items() {
-                prop_assert!(before.iter().eq(old.cells_at(scope, place)));
-                prop_assert!(after.iter().eq(new.cells_at(scope, place)));
+            let mut item = new.clone();
+            item.retain(|cell| new.places()[0] == (cell.scope, cell.place));
+            for (old, new) in [(&old, &new), (Document::EMPTY, &new), (Document::EMPTY, &item)] {
+                let difference = Difference::between(old, new);
+                let places = old.places_differing_from(new);
+                prop_assert!(difference.items().map(|(place, _)| place).eq(places));
+                for ((scope, place), [before, after]) in difference.items() {
+                    prop_assert!(before.iter().eq(old.cells_at(scope, place)));
+                    prop_assert!(after.iter().eq(new.cells_at(scope, place)));
+                }
             }
         }
     }
