@@ -58,6 +58,51 @@ These designs were argued and not built, except for the first, which was written
 | Rewriting whole layers in one step | It needs room for a second copy, and a head office's would take many minutes and be lost at a restart. |
 | A file for each thread's range of rows | Up to 128 fsyncs for a merge. Neighbouring ranges share a file instead. |
 
+## What it gained
+
+**The aim was a third of the CPU, and it was missed.** A merge itself takes a little over half of what it did, and a whole resync at a
+quarter of the size about four fifths. Index entries and items are still in RocksDB, and so is their compaction.
+
+The runs alternate, on four cores of a virtual machine whose load was 70 to 80, with folders in memory. Every row was checked in each. "After"
+also has the first changes that were made beside this one, to the allocator, the notes and the kept cells.
+
+`replay --tablet --step 55000 --scale 0.5 --regions 1 --uploads 7 --seed 8` merges 1.1M items into 2.0M rows:
+
+| | before | after |
+| --- | --- | --- |
+| CPU to merge, s | 15.5, 13.3, 14.3 | 8.2, 7.8, 9.4 |
+| to compact afterwards | 5.8, 2.9, 6.2 | 4.6, 3.6, 5.2 |
+| to rewrite layers | 0 | 1.4, 1.2, 1.4 |
+| µs for each item, until quiet | 21.4, 17.2, 20.3 | 14.9, 13.0, 16.3 |
+| bytes written for each | 512, 347, 512 | **638** in all three |
+| MB on disk afterwards | 350, 395, 350 | 387 in all three |
+
+Segments by themselves took 12.9 µs in one run, against 19.1 and 21.9, and 13.8 once they had the filter of loose rows, which `replay` has
+no use for. RocksDB happened not to compact its oldest files in those two, which saves about 3 µs in either store.
+
+`week-end --scale 0.25 --regions 1 --seed 8` has eight tablets and a depot on those four cores, each tablet merging 525,000 rows into 1.0M:
+
+| µs for each row | before | after |
+| --- | --- | --- |
+| tablet, until visible | 22.3, 23.8, 22.4 | 20.2, 18.6, 17.4 |
+| tablet, until quiet | 30.5, 33.0, 31.4 | 30.3, 28.9, 25.9 |
+| depot, until visible | 20.3, 20.3, 20.5 | 20.9, 16.8, 17.8 |
+| depot, until quiet | 22.9, 22.9, 23.6 | **31.4, 30.6, 29.1** |
+| the largest tablet's memory, MB | 371, 375, 367 | 280, 273, 277 |
+
+**The depot's later work is dearer, and that was not traced.** Each store loaded its own folder, so this one may have been nearer to a rewrite or to
+a compaction of everything. RocksDB is now smaller beside a merge's files, and so takes in its oldest ones sooner.
+
+In two pairs of runs, pgbench's updates and look-ups took the same CPU within the noise, with 72 and 82 MB on disk against 52 and 59. Its load of
+1M rows took 2 to 27% more CPU in four pairs, and a profile showed no new cost.
+
+What is left of a tablet's 26 µs, in one profile: compaction 5, looking rows up 3, rewriting layers 1.2 and writing RocksDB's files 1.
+The rest is decoding, joining, deriving and sending.
+
+Not built: index entries and items in segments, which is what would remove the compaction; first copies that are written as they arrive;
+merges of different scopes side by side; and fewer fsyncs. A merge now makes two more, both outside the commit lock. Dropping a scope still
+writes a marker for each row. Slow flash and a cold disk were not measured.
+
 ## Wrong guesses
 
 - **That no filter of loose rows was needed.** With few rows left in RocksDB, one forward cursor was to answer a whole merge. It does in
