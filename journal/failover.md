@@ -51,3 +51,11 @@ The delete had seen the second, and so ended the first. The check of living rows
 
 Seed 28 of `hidden_scopes` took a new path too, and two tablets' work never reached the depot. The node between them held back an answer that had overtaken other batches, and later rounds left out what that answer had.
 But an answer is never passed on, so nothing that rested on it could be. A round no longer counts on an answer that is held back. It still counts on an interrupted one, which could end the same way. That was not reproduced.
+
+## Two seeds of `two_releases`, found last
+
+**32050275: a wait that hid its reason.** A tablet had handed over position 5 of a scope, the surviving depot had only 4, and the other had been restored. That needs `siding.release`.
+But `Replica::doubt` gave the first held batch's doubt, which was an ordinary one, so neither the status nor the simulation's operator heard of the hand-over. It now prefers such a doubt, and the seed passes.
+
+**32050342 (SYNC-990, open): a strict commit took 3 s, where the check allows no time.** A restored depot had begun the author's batch of two positions and received no row of it. The other depot's offer was trimmed by that batch.
+Three simulated seconds later the commit was acknowledged, and every other check of the seed then passed. Why the rows did not come at once is not known. The seed passes before issue 72's changes, which may be their fault or only another path.

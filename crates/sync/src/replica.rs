@@ -752,11 +752,13 @@ impl Replica {
         Vec::from_iter(scopes)
     }
 
-    /// The first doubt that a batch of this peer's is held back for, whether or not it is connected.
+    /// A doubt that a batch of this peer's is held back for, whether or not it is connected.
     pub fn doubt(&self, peer: &NodeId) -> Option<Doubt> {
         let inbox = self.inbox.lock();
-        let mut theirs = inbox.transfers.iter().filter(|it| it.peer == *peer);
-        theirs.find_map(Transfer::doubt)
+        let theirs = inbox.transfers.iter().filter(|it| it.peer == *peer);
+        // A wait for what was handed over may need an operator, and can be the cause of the others.
+        let doubts = theirs.filter_map(Transfer::doubt);
+        doubts.min_by_key(|it| !it.is_handed_over)
     }
 
     /// Whether a batch of this peer's is held back for writes that its sender has lost.
