@@ -2,3 +2,87 @@
 
 **Question.** With 75 tablets of half a core each and a depot of 40M rows, what does the slowest tablet wait for: its link, its own CPU, its disk or the depot?
 One machine cannot say. The tablets' shares come to 38 cores and the depot needs 8. Eleven machines of 8 cores are the fewest that give the depot its own and each region's crew one.
+
+**Answer.** For its own CPU. Rows in [segments](segments.md) and [less work for each row](merge-flat.md) about halved that, and it must halve again.
+
+## The limit
+
+A tablet in a crew of eight is owed 2.1M rows, over 5 Mbit/s.
+
+| limit | how it is counted | s |
+| --- | --- | --- |
+| The link, with today's bytes | 29.5 MB, measured on the busiest link | 47 |
+| The link, with 12 bytes a row | reasoned; the data's own entropy would allow 35 | 40 |
+| Half a core | 2.1 µs a row, the roofline in [segments](segments.md) | 9 |
+
+So the link is the limit, and a tablet reaches it at 10 µs a row.
+
+## The table
+
+All runs are `week-end --stall --weak --seed 301` at full size, and every row was right in each. [The lab's page](../docs/lab.md#where-the-time-goes) defines the figures.
+Each machine compressed the same bytes on all its cores in 0.36 to 0.44 s, and an fsync took 0.12 to 0.47 ms. Three times are those of half of the tablets, of 90% and of the last.
+
+| | before, 31d78afb | the same again | segments, ec6e222c | the same, pinned | with the merge's and the uploads' changes, pinned |
+| --- | --- | --- | --- | --- | --- |
+| Cores that a tablet sees | 8 | 8 | 8 | 2 | 2 |
+| **The slowest tablet, s** | **176** | **174** | **114** | **94** | **100** |
+| Over the link's 47 s | 3.7 | 3.7 | 2.4 | 2.0 | 2.1 |
+| Download began, s | 1.4, 1.7, 3.9 | 1.5, 1.8, 4.0 | 1.8, 2.0, 4.1 | 1.8, 2.0, 4.3 | 1.6, 2.0, 4.2 |
+| Upload ended, s | 27, 34, 37 | 25, 31, 38 | 24, 27, 31 | 20, 22, 25 | 15, 22, 25 |
+| Download ended, s | 133, 155, 169 | 130, 146, 153 | 94, 106, 112 | 59, 80, 91 | 52, 71, 93 |
+| Shows all, s | 149, 169, 176 | 146, 158, 174 | 99, 112, 114 | 80, 88, 94 | 72, 95, 100 |
+| The long tail, s | 7 | 16 | 2 | 6 | 5 |
+| Tablets computing, % | 94 | 94 | 92 | 96 | 97 |
+| Their links busy, % | 31 | 32 | 47 | 57 | 60 |
+| On disk, % | 0.2 | 0.3 | 0.5 | 0.6 | 0.4 |
+| Waiting for the depot, before and during the download, % | 5.3 | 4.9 | 5.5 | 2.2 | 1.9 |
+| The median tablet's µs a row; the last one's | 41; 41 | 40; 41 | 27; 27 | 22; 22 | 17; 23 |
+| The depot shows all, s | 93 | 72 | 63 | 64 | 69 |
+| The depot computing; on disk, % | 75; 6 | 73; 5 | 72; 8 | 74; 8 | 80; 8 |
+| Its µs a row; until quiet | 38; 50 | 33; 41 | 23; 25 | 21; 25 | 27; 32 |
+| Its commits: median; p99, ms | 5.8; 43 | 5.0; 22 | | 6.0; 38 | |
+| The largest tablet, MB | 439 | 434 | 376 | 333 | 335 |
+
+All but the first run had a profiler on one to three tablets. The folders of the last three were upgraded from those of the first two. In the first two the depot restarted for its small disk after the clock had stopped.
+
+**Why the last were last.** In four runs, more work: a crew of eight is owed a sixth more than a crew of seven, and a row cost the last tablet what it cost the median one.
+In the fifth both were owed the same, and the last spent 38% more CPU on it. We take that for a machine that was slower just then, since the depot's rows cost 28% more in the same run. The test of CPU just afterwards did not show it.
+
+## What a tablet computes
+
+In the last run, of the CPU until its rows were visible:
+
+| | % |
+| --- | --- |
+| Joining rows and deriving their items, index entries, kept cells and history | 42 |
+| Decoding | 17 |
+| Reading and encoding its own week, which is a seventh as many rows | 10 |
+| Looking up the old rows | 8 |
+| Writing index entries and items into RocksDB's files | 7 |
+| Staging the decoded rows, which encodes, sorts and spills them | 6 |
+| The rest | 10 |
+
+As much again follows once they are visible: compaction of index entries, the rewrite of segments, and the removal of cuts.
+
+## What stands in the way
+
+No stage is large any more, so no single change gives the next half. Rows still pass through `Document` three times: when they are decoded and staged, joined, and written.
+The [study's](segments.md) flat cells and packed index runs, which took 4.9 µs a row, are not built. Half of the tablets have their bytes at 52 s, so the network and the depot are not in the way yet.
+The depot will be next: it needs 21 µs a row on six busy cores, and shows all only after 63 s.
+
+## Hotspots
+
+| `--hotspots --weak`, one run each | slowest, s | half, s | µs a row on the worst tablet | copies uploaded | GB on hotspots | largest tablet, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before, 8 cores seen | 293 | 208 | 81 | 1.5 | 3.3 | **687**, which fails the run |
+| With [their fixes](hotspots.md) and segments, pinned | 108 | 83 | 29 | 1.06 | 2.2 | 407 |
+
+So a hotspot is still a little slower than none, for a tablet that encodes its week for its mates too. In the second run the depot restarted once, for its small disk.
+
+## Wrong turns
+
+- **The first run on segments took 244 s.** It upgraded its folders just before the clock started. The deleted packs were still in RocksDB's files, the depot's disk ran short, and it restarted after 88 s.
+  The upgrade now compacts them away. Which of those cost what was not separated.
+- **We left the tablets unpinned at first**, by mistake. That showed a real cost, since a rugged tablet also has eight slow cores: a fifth more CPU with segments. Each thread gets a smaller sort buffer, and the allocator had more arenas.
+  Only the arenas have been changed, and that case was not timed again.
+- The upgrade of the depot's 40M rows took 121 s, and a tablet's 4M took 25 s with eight upgrading on one machine.
