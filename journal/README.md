@@ -157,4 +157,5 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [What the fixes after 0.4.0 cost](cost-of-fixes.md)
 - [Running on other kernels](platforms.md), and [on ARM, on Windows and inside an application](embedding.md)
 - [The main job at full size](full-size.md)
+- [Benchmark runs between 0.4.0 and 0.5.0](benchmark-runs-0.4.md)
 - [Where the main job's time goes](where-the-time-goes.md)

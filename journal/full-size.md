@@ -91,7 +91,7 @@ Whole-program optimisation gained nothing. With fat LTO and one code unit, one c
 
 ### The other scenarios
 
-All had one run at 05d1c44e, but deep `monday` at 6bf0bb9b. The manual has their figures. Its `return`, `writes` and small `enrol` are of affab415, and its bad links, `idle`, `quiet`, `repair`, `strict` and upgrade of 17eaf216.
+All had one run at 05d1c44e, but deep `monday` at 6bf0bb9b. [Another page](benchmark-runs-0.4.md) has their figures. Its `return`, `writes` and small `enrol` are of affab415, and its bad links, `idle`, `quiet`, `repair`, `strict` and upgrade of 17eaf216.
 
 - **Stragglers** double the depot's CPU, to 1,158 s until quiet, over a run that lasts 192 s. Its commits' p99 was 241 ms, and 28 ms even before link-up. We have not profiled it.
 - **Hotspots** cut the radio's bytes down from 2.0 GB to 0.38. But the slowest tablet took 73 s, longer than without them, and the busiest 89 s of CPU. We do not know whether pooling costs that CPU or the mates' batches merge in smaller pieces.
