@@ -1,4 +1,4 @@
-//! The plots of docs/benchmarks.md. Each shows one scenario at several sizes.
+//! The plots in docs/plots. Each shows one scenario at several sizes.
 //!
 //! [`sweep`] runs the scenario and records its figures in a file beside the plot, one line for each run, with what it ran
 //! on. [`draw_all`] makes the plots from those files alone, so it gives the same pictures on any machine.
