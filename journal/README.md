@@ -28,7 +28,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Sums, groups, duplicates and local tables](merge-policies.md)
 - [The storage engine](storage-engine.md)
 - [How rows lie on disk: packs](row-layout.md)
-- [Bulk rows outside RocksDB: segments](segments.md)
+- [Bulk rows outside RocksDB: segments](segments.md), and [checks of them](segment-checks.md)
 - [Publishing without a stall](publishing.md)
 - [One pipeline in the store's write path](write-pipeline.md)
 - [A cache of key ranges above RocksDB](page-cache.md)
