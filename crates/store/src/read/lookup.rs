@@ -12,6 +12,7 @@ use crate::packs::MARKER;
 use crate::packs::format::StoredRow;
 use crate::read::loose::LooseKeys;
 use crate::read::snapshot::Snapshot;
+use crate::segments::finger::Source;
 use crate::segments::probe::Probe;
 
 /// Rows that come to more than this are large, and gain nothing by being read together.
@@ -57,20 +58,15 @@ struct Found {
 }
 
 impl Found {
-    /// Tells whether there is room for more.
     #[inline]
-    fn add(&mut self, index: usize, row: StoredRow<'_>) -> Result<bool> {
+    fn add(&mut self, index: usize, row: StoredRow<'_>) -> Result<()> {
         let start = self.records.len();
         row.put_record(&mut self.records)?;
         if self.records.len() == start {
             return Err(Error::damaged("a row"));
         }
         self.ranges[index] = start..self.records.len();
-        Ok(self.records.len() <= TOGETHER_BYTES_MAX)
-    }
-
-    fn lacks(&self, index: usize) -> bool {
-        self.ranges[index].is_empty()
+        Ok(())
     }
 }
 
@@ -120,40 +116,47 @@ impl<'a> DocumentReader<'a> {
         };
         let mut sorted = Vec::from_iter(rows.iter().copied().zip(0..));
         sorted.sort_unstable();
-        let key_in = |space| move |&(row, index): &(RowKey, usize)| (index, keys::row(space, row));
-
-        let mut is_marked = vec![false; rows.len()];
+        let keys = Vec::from_iter(sorted.iter().map(|(row, _)| *row));
+        let sources = self.snapshot.layers().locate_all(&keys);
+        let sources = sources.map_err(|error| self.snapshot.engine().note(error))?;
         self.loose.expect(rows.len());
-        let loose = sorted.iter().map(key_in(keys::DOCUMENT));
-        let has_room = self.loose.read_sorted(loose, |index, record| {
-            is_marked[index] = record == MARKER && rows[index].table >= TableId::FIRST_USER;
-            Ok(is_marked[index] || found.add(index, StoredRow::Loose(Record(record)))?)
-        })?;
-        sorted.retain(|(_, index)| found.lacks(*index));
-
-        let unmarked = Vec::from_iter(sorted.iter().copied().filter(|it| !is_marked[it.1]));
-        let note = |error| self.snapshot.engine().note(error);
-        if !has_room || !self.read_layers(&unmarked, &mut found).map_err(note)? {
-            return Ok(None);
-        }
-        sorted.retain(|(_, index)| found.lacks(*index));
-
-        let graves = sorted.iter().map(key_in(keys::GRAVE));
-        let add = |index, record: &[u8]| found.add(index, StoredRow::Loose(Record(record)));
-        Ok(self.graves.read_sorted(graves, add)?.then_some(found))
-    }
-
-    /// Adds those of the ascending `rows` that the segments show, and tells whether there was room.
-    fn read_layers(&mut self, rows: &[(RowKey, usize)], found: &mut Found) -> Result<bool> {
-        let layers = self.snapshot.layers();
-        let sources = layers.locate_all(&Vec::from_iter(rows.iter().map(|(row, _)| *row)))?;
-        for (&(row, index), source) in rows.iter().zip(sources) {
-            if let Some(source) = source.filter(|it| !it.has_markers())
-                && !found.add(index, self.probe.read(layers, &source, row)?)?
-            {
-                return Ok(false);
+        for ((row, index), source) in sorted.into_iter().zip(sources) {
+            self.read(row, source, |row| found.add(index, row))?;
+            if found.records.len() > TOGETHER_BYTES_MAX {
+                return Ok(None);
             }
         }
-        Ok(true)
+        Ok(Some(found))
+    }
+
+    /// Calls `found` with the row, visible or not, if it is stored. `source` is where the segments have it.
+    #[inline]
+    fn read(
+        &mut self,
+        row: RowKey,
+        source: Option<Source>,
+        mut found: impl FnMut(StoredRow<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let loose = self.loose.read(&keys::row(keys::DOCUMENT, row), |record| {
+            let is_marker = record == MARKER && row.table >= TableId::FIRST_USER;
+            (!is_marker).then(|| found(StoredRow::Loose(Record(record))))
+        });
+        let is_marked = match (loose?, source) {
+            (Some(Some(outcome)), _) => return outcome,
+            (None, Some(source)) if !source.has_markers() => {
+                let stored = self.probe.read(self.snapshot.layers(), &source, row);
+                return found(stored.map_err(|error| self.snapshot.engine().note(error))?);
+            }
+            (loose, source) => loose.is_some() || source.is_some(),
+        };
+        let key = keys::row(keys::GRAVE, row);
+        let mut read = |record: &[u8]| found(StoredRow::Loose(Record(record)));
+        let grave = if is_marked {
+            // Such rows are scattered among the graves, and would only lead the cursor astray. New rows lie together.
+            self.snapshot.read_key(&key)?.map(|record| read(&record))
+        } else {
+            self.graves.read(&key, read)?
+        };
+        grave.unwrap_or(Ok(()))
     }
 }

@@ -22,10 +22,6 @@ const PATIENCE_MAX: usize = 1024;
 const DEAD_KEYS_MAX: u64 = 1024;
 /// With a filter, the cursor is only for windows that have so many keys.
 const CROWDED_KEYS: u32 = 32;
-/// RocksDB looks up no more keys than this at once in any case.
-const LOOK_UPS_AT_ONCE: usize = 32;
-/// It holds all of their values meanwhile, so a few go first.
-const SAMPLE_KEYS: usize = 4;
 
 /// For one key space. It gives the right answers for keys in any order.
 pub(crate) struct LooseKeys {
@@ -39,8 +35,8 @@ pub(crate) struct LooseKeys {
     /// How many look-ups are to come before it is placed again, and how many came the last time.
     look_ups_left: usize,
     patience: usize,
-    /// The window of the last look-ups, and how many those were.
-    streak: (Window, usize),
+    /// The window of the last look-ups, if they found nothing, and how many those were.
+    misses: (Option<Window>, usize),
 }
 
 impl LooseKeys {
@@ -53,7 +49,7 @@ impl LooseKeys {
             answers: 0,
             look_ups_left: PLACING_LOOK_UPS,
             patience: PLACING_LOOK_UPS,
-            streak: Default::default(),
+            misses: (None, 0),
         }
     }
 
@@ -69,73 +65,44 @@ impl LooseKeys {
     pub(crate) fn may_have(&mut self, key: &Key) -> bool {
         match self.snapshot.loose_filter() {
             Some(filter) => filter.may_have(key),
-            None => match self.known(key) {
-                Some(value) => value.is_some(),
-                None => !matches!(self.snapshot.read_key(key), Ok(None)),
-            },
+            None => !matches!(self.read(key, |_| ()), Ok(None)),
         }
     }
 
-    /// Calls `found` with the number and the value of each of the ascending `keys` that RocksDB has, not always in order.
-    /// That returns whether to go on, and so does this.
-    pub(crate) fn read_sorted(
-        &mut self,
-        keys: impl Iterator<Item = (usize, Key)>,
-        mut found: impl FnMut(usize, &[u8]) -> Result<bool>,
-    ) -> Result<bool> {
-        let (mut numbers, mut unknown) = (Vec::new(), Vec::new());
-        for (number, key) in keys {
-            match self.known(&key) {
-                Some(Some(value)) if !found(number, value)? => return Ok(false),
-                Some(_) => {}
-                None => {
-                    numbers.push(number);
-                    unknown.push(key);
-                }
-            }
-        }
-        let (sample, rest) = unknown.split_at(unknown.len().min(SAMPLE_KEYS));
-        let (mut numbers, mut goes_on) = (&numbers[..], true);
-        for keys in sample
-            .chunks(SAMPLE_KEYS)
-            .chain(rest.chunks(LOOK_UPS_AT_ONCE))
-        {
-            self.snapshot.read_sorted_keys(keys, |place, value| {
-                goes_on = goes_on && found(numbers[place], value)?;
-                Ok(())
-            })?;
-            if !goes_on {
-                return Ok(false);
-            }
-            numbers = &numbers[keys.len()..];
-        }
-        Ok(true)
-    }
-
-    /// What RocksDB has for `key`, unless that takes a look-up.
+    /// Calls `read` with the value that RocksDB has for `key`, if it has one.
     #[inline]
-    fn known(&mut self, key: &Key) -> Option<Option<&[u8]>> {
+    pub(crate) fn read<T>(
+        &mut self,
+        key: &Key,
+        read: impl FnOnce(&[u8]) -> T,
+    ) -> Result<Option<T>> {
         if let Some(filter) = self.snapshot.loose_filter() {
             if !filter.may_have(key) {
-                return Some(None);
+                return Ok(None);
             }
             // Between scattered keys a cursor has only deleted ones to step over.
             if filter.count_around(key) < CROWDED_KEYS {
-                return None;
+                return Ok(self.snapshot.read_key(key)?.map(|value| read(&value)));
             }
         }
         if self.move_up_to(key) {
-            let stored = self.cursor.as_ref().expect("it has been placed").current();
-            return Some(stored.filter(|(stored, _)| stored == key).map(|it| it.1));
+            let cursor = self.cursor.as_ref().expect("it has been placed");
+            let stored = cursor.current().filter(|(stored, _)| stored == key);
+            return Ok(stored.map(|(_, value)| read(value)));
         }
         self.look_ups_left = self.look_ups_left.saturating_sub(1);
-        let ((last, count), window) = (self.streak, Window::of(row_of(key)));
-        self.streak = (window, if last == window { count + 1 } else { 1 });
+        let found = self.snapshot.read_key(key)?.map(|value| read(&value));
+        let window = Window::of(row_of(key));
+        self.misses = match self.misses {
+            _ if found.is_some() => (None, 0),
+            (last, count) if last == Some(window) => (last, count + 1),
+            _ => (Some(window), 1),
+        };
         // These look like rows that were inserted together, for all of which a cursor would answer.
-        if self.streak.1 == 2 * PLACING_LOOK_UPS {
+        if self.misses.1 == 2 * PLACING_LOOK_UPS {
             self.look_ups_left = 0;
         }
-        None
+        Ok(found)
     }
 
     /// Whether the cursor is now on the first stored key from `key` on, or at the end.
