@@ -47,6 +47,7 @@ With the files out of the page cache, a sorted look-up took 5 to 32 µs at a mer
 | Copying a record's short pieces with two overlapping moves | Putting records together went from 148 to 183 ms, so it is kept only for making packs, where its gain was within the noise. |
 | One cursor over RocksDB for loose rows and graves, with no filter | It stepped through the graves in every merge (530 ms), and through deleted keys, which cost real tablets 13 µs a row after an upgrade. |
 | A loose set that readers survey in instalments, table by table (commit 1bc9ef55) | It passed the store's tests, and also serves a node that never merges. `rocks/loose_filter.rs` was written at the same time and does the same for merges, so this one went. The two were not compared. |
+| Looking up scattered loose rows and graves 32 at a time (commit d505c1e5) | No gain. Look-ups took 13.3 and 13.5% of real tablets' CPU in a small `week-end` without it, and 14.7 and 12.8% with it. A first count showed a gain only because the profiler lost the callers of RocksDB's large stack frames. |
 
 ## Queries, against packs in RocksDB
 

@@ -17,8 +17,8 @@ const GROUP_BYTES: usize = 4 << 10;
 /// A window's rows are held back until it ends, or until they come to this much.
 const HELD_BYTES_MAX: usize = 256 << 10;
 const COMPRESSED_BYTES_MIN: usize = 512;
-/// After a body that did not compress well enough, this many are not tried.
-const UNTRIED_BODIES: u8 = 15;
+/// After bodies in a row that did not compress well enough, as many more are not tried, up to this number.
+const UNTRIED_BODIES_MAX: u8 = 15;
 
 /// A row of the window in hand.
 struct Held {
@@ -51,6 +51,7 @@ pub(super) struct Groups {
     pub(super) frames: Vec<u8>,
     pub(super) entries: Vec<Entry>,
     compressed: Vec<u8>,
+    failures: u8,
     untried: u8,
 }
 
@@ -158,7 +159,7 @@ impl Groups {
         });
     }
 
-    /// Whether `body` is to be stored compressed. That more than doubles the cost of a look-up, so it must halve the bytes.
+    /// Whether `body` is to be stored compressed. That more than doubles the cost of a look-up, so it must save a third.
     fn compress(&mut self, body: &[u8]) -> bool {
         if body.len() < COMPRESSED_BYTES_MIN {
             return false;
@@ -168,8 +169,13 @@ impl Groups {
             return false;
         }
         group::compress(body, &mut self.compressed);
-        let pays = self.compressed.len() <= body.len() / 2;
-        self.untried = if pays { 0 } else { UNTRIED_BODIES };
+        let pays = self.compressed.len() <= body.len() / 3 * 2;
+        self.untried = if pays { 0 } else { self.failures };
+        self.failures = if pays {
+            0
+        } else {
+            (self.failures + 1).min(UNTRIED_BODIES_MAX)
+        };
         pays
     }
 }
