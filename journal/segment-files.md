@@ -15,8 +15,10 @@ above it, and the best of five runs.
   and a scan compares no keys. The price is small groups where the ids of one series were born in many scopes, as in rows of 0.1.0. That
   was not measured.
 - **Twelve rows or more become a pack**, as before, so scans still read by column. The lab's records take 148 bytes, and 65 when stored.
-- **LZ4 only where it halves a group.** So a restored tablet takes 136 MB against 120, and the table below
-  270 against 242. Decompressing packs was a large part of what a look-up cost.
+- **LZ4 only where it saves a third of a group**, since decompressing packs was a large part of what a look-up cost. The first rule asked for
+  half, and the other figures here were taken with it: a restored tablet took 136 MB against 120, and the table below 270 against 242. But a table
+  of long notes took 310 against 175. With a third it takes 176, and its scan 494 ms, against 342 with half and 684 before. The tablet's segments
+  shrink from 65 MB to 61, and what that costs a merge was not timed.
 - **`pread`, and no mapping.** A bad sector in a mapped file kills the process. The kernel is now about half of a look-up.
 
 ## Look-ups
@@ -72,3 +74,7 @@ A look-up that misses the page cache now hands a query the packed row, and keeps
 makes the cache unwelcoming for a while. A page was then kept only if reading it had taken 300 µs, and this one took about that long. The first
 guesses were a fold, and then dead index entries. They were loose markers, which RocksDB counts as live. The fix for dead entries made the test pass
 by luck, which showed in a first read that passed twice as many keys. A page is now kept by the count of either.
+
+That was not enough. Under load, one run in six then failed at `SELECT count(state)`, which passed 1,660 keys. By our reading those were many gaps,
+each too short to be kept, in a scan that the cache did not welcome. Now a layer's dropped pages no longer make the cache unwelcoming, just as a
+medium change's packs did not, and a table of up to 1,024 rows is always scanned through the cache.

@@ -130,7 +130,13 @@ impl Pages {
         self.version.store(version, Ordering::Release);
     }
 
+    /// The same for an ingestion. More are likely to follow, so it makes the cache less welcoming.
     pub(crate) fn note_ranges<'a>(&self, files: impl Iterator<Item = &'a ChangedRanges>) {
+        self.owe_misses(self.drop_ranges(files));
+    }
+
+    /// Only drops the pages in these ranges, and says how many they were.
+    pub(crate) fn drop_ranges<'a>(&self, files: impl Iterator<Item = &'a ChangedRanges>) -> usize {
         let (spaces, version, mut dropped) = (self.spaces.read(), self.version() + 1, Vec::new());
         for (prefix, first, last) in files.flat_map(|file| &file.0) {
             if let Some(space) = spaces.get(prefix) {
@@ -141,12 +147,13 @@ impl Pages {
         }
         self.version.store(version, Ordering::Release);
         drop(spaces);
-        self.owe_misses(dropped.len());
-        if dropped.len() > FREED_AT_ONCE_MAX {
+        let count = dropped.len();
+        if count > FREED_AT_ONCE_MAX {
             // If there is no thread to be had, they are freed here.
             _ = std::thread::Builder::new().spawn(|| drop(dropped));
         }
         self.keep_within_capacity();
+        count
     }
 
     pub(crate) fn space(&self, prefix: Prefix) -> Arc<RwLock<Space>> {

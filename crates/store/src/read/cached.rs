@@ -36,6 +36,8 @@ const NEAR: u128 = 8 * RowId::STEP;
 const ALIGNMENT: u128 = 64 * RowId::STEP;
 /// A scan of rows that has gone through this many pages may go on past the cache.
 const LONG_SCAN_PAGES: usize = 8;
+/// The scans of a table with no more rows than this always go through the cache.
+const SMALL_TABLE_ROWS: u64 = 1024;
 /// A guess at what a row takes in a page, and in a block.
 const PAGE_ROW_BYTES: u64 = 128;
 const BLOCK_ROW_BYTES: u64 = 64;
@@ -404,13 +406,20 @@ impl Reader {
             return false;
         }
         // One table may take a quarter of the cache, and only while that has room to spare.
-        let deserves_pages = || self.fits(4 * PAGE_ROW_BYTES) && self.pages().is_welcoming();
+        let deserves_pages = || self.fits(4 * PAGE_ROW_BYTES) && self.is_scan_welcome();
         if self.stream.is_some() {
             return !deserves_pages();
         }
         let version = self.snapshot.version();
         let found = self.space.read().find(&self.start, self.direction, version);
         !matches!(found, Found::Page(..)) && !deserves_pages()
+    }
+
+    /// Whether this miss of a scan is to load a page. A queue's few rows lie among many small gaps of deleted keys, none of
+    /// which would be kept for its own sake.
+    fn is_scan_welcome(&self) -> bool {
+        let is_small = || self.snapshot.row_count(self.table()) <= SMALL_TABLE_ROWS;
+        (self.prefix[0] == keys::DOCUMENT && is_small()) || self.pages().is_welcoming()
     }
 
     /// Whether the cache could hold the table, at this many bytes for each row.
@@ -458,7 +467,7 @@ impl Reader {
             }
             Found::Gap(limit) => (
                 limit,
-                self.demand != Demand::Check && self.pages().is_welcoming(),
+                self.demand != Demand::Check && self.is_scan_welcome(),
             ),
             Found::Newer(limit) => (limit, false),
         };

@@ -184,7 +184,7 @@ impl NewLayer {
     pub(crate) fn land(&self, engine: &Engine, write: impl FnOnce() -> Result<()>) -> Result<()> {
         let written = engine.swap_segments(&self.swap(), write);
         if !self.changed.is_empty() {
-            engine.pages.note_ranges(self.changed.iter());
+            engine.pages.drop_ranges(self.changed.iter());
             *engine.last_layer_at.lock() = Some(Instant::now());
         }
         written
