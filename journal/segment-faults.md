@@ -59,7 +59,7 @@ no row that was in a segment. The twin now has its format in its name. The other
 | The old store and the new on the same random commits, merges, moves, collections and lost scopes (`random_work.rs`) | 100 seeds | 85 have the same digest of documents, entries and fingerprints. The other 15 differ between runs of the old store too. In all 100, nodes with segments equal one with none. |
 | A folder put together from just before and just after a change to the list (`segment_faults.rs`) | 40 seeds of 16 steps | Always one whole state, and no stray file. |
 | One or two files harmed at random, with replaced segments left lying about | About 500 seeds of 12 harms | No wrong read. Two salvages lost writes and listed nothing, both through [an old bug](bugs/store-401-a-bad-block-hid-a-short-log.md). Seeds 100 to 499 passed after its fix. |
-| A real node harmed at each call that syncs, links, renames or deletes a file or writes a segment, through a merge and `VACUUM FULL` (`cases_store_segments.py`) | About 143 steps each for a kill, one `EIO`, a full disk and a power cut on ext4 | Nothing lost or torn. The power cut found the name that is described below. |
+| A real node harmed at each call that syncs, links, renames or deletes a file or writes a segment, through a merge and `VACUUM FULL` (`cases_store_segments.py`) | About 143 steps each for a kill, one `EIO`, a full disk and a power cut on ext4 | Nothing lost or torn. The power cut found the lost name that is described above. |
 | The same through the upgrade of a folder with packs | About 115 steps each for a full disk and a power cut | Whole, and until `FORMAT` changes 0.6.0 still opens it. |
 | The fault run with only faults of the disk | 5 runs of 40 to 60 s | No violation, but they damaged only three files. |
 

@@ -19,7 +19,9 @@ use std::fs;
 use std::path::Path;
 
 use siding_crdt::bytes::Reader;
-use siding_crdt::{Document, Dot, DotSet, Fingerprint, Head, ScopeId, Seq, WriterId};
+use siding_crdt::{
+    Cell, ColumnId, Document, Dot, DotSet, Fingerprint, Head, ScopeId, Seq, WriterId,
+};
 use siding_disk::Result;
 
 use crate::keys;
@@ -57,6 +59,8 @@ pub(crate) struct DamagedDatabase {
     /// No change before the one with this sequence number is lost.
     pub(crate) intact_before: u64,
     pub(crate) collected: CollectedPlaces,
+    /// The rows whose graves have late writes and no root, without their key space. It is empty if no row is in doubt.
+    rootless: HashSet<Vec<u8>>,
     /// Scans give heads in the present format, and local records in this one.
     pub(crate) format: Format,
 }
@@ -84,6 +88,7 @@ impl DamagedDatabase {
             traceless_from: None,
             intact_before: u64::MAX,
             collected: CollectedPlaces::read_for_salvage(rows),
+            rootless: HashSet::new(),
             format: format_of_damaged(rows)?,
         };
         let list = FileList::read(rows)?;
@@ -92,7 +97,21 @@ impl DamagedDatabase {
         if database.format > Format::Eleven {
             database.read_segments(rows, &list)?;
         }
+        if database.has_gap_in(keys::DOCUMENT) || database.is_order_in_doubt() {
+            database.rootless = database.rootless_graves()?;
+        }
         Ok(database)
+    }
+
+    fn rootless_graves(&self) -> Result<HashSet<Vec<u8>>> {
+        let mut rows = HashSet::new();
+        self.scan(keys::GRAVE, |key, value| {
+            if Document::decode(value).is_ok_and(|grave| !grave.has_root()) {
+                rows.insert(key[1..].to_vec());
+            }
+            Ok(())
+        })?;
+        Ok(rows)
     }
 
     fn read_segments(&mut self, rows: &Path, files: &FileList) -> Result<()> {
@@ -402,7 +421,16 @@ impl DamagedDatabase {
     pub(crate) fn is_uncovered_and_collected(&self, key: &[u8], document: &Document) -> bool {
         key[0] == keys::DOCUMENT
             && (self.is_in_gap(key) || self.is_order_in_doubt())
-            && (self.collected.names(document) || self.collected.shows_outdated(document))
+            && (self.collected.names(document)
+                || self.collected.shows_outdated(document)
+                || self.has_left_only_late_writes(key, document))
+    }
+
+    /// Late writes keep their places when a live set removes their row, so the survey does not find all of its places vacant.
+    fn has_left_only_late_writes(&self, key: &[u8], document: &Document) -> bool {
+        let is_vacant = |root: &Cell| self.collected.is_vacant(root.scope, root.place);
+        self.rootless.contains(&key[1..])
+            && document.cell(ColumnId::LOCATION).is_some_and(is_vacant)
     }
 
     pub(crate) fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {
