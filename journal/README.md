@@ -144,6 +144,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [The simulation](simulation.md)
 - [Fault runs](fault-runs.md), and [those of 0.6.0](fault-runs-0.6.md)
 - [The promise checks](promise-checks.md), [those of 0.3.0](promise-checks-0.3.md) and [those of 0.6.0](promise-checks-0.6.md)
+- [An independent check of 0.7.0's changes to sync](sync-checks.md)
 - [A second reading of the tests that changed for 0.4.0](second-reading.md), and [for 0.6.0](second-reading-0.6.md)
 - [Which limits stand](limits-that-stand.md)
 - [What the bug pages had left](remainders.md), and [the evidence for the open bugs](open-reports.md)
