@@ -40,6 +40,17 @@ use crate::stamp::{Dot, HybridTimestamp, Version};
 
 const SCOPE_LEN: usize = 8;
 const MOVE_LEN: usize = 32 + 64 + SCOPE_LEN;
+const CARRY_LEN: usize = 2 * SCOPE_LEN;
+/// A birthmark is short. So a thief gets no more tries at passing a foreign row for one of its region than it has periods anyway.
+const CARRIED_WEEKS_MAX: u16 = 104;
+
+/// Whether the row `key` may go to `to` with no signature, if it was born in `from`.
+fn is_carry(key: RowKey, from: ScopeId, to: ScopeId) -> bool {
+    let weeks = to.week().0.wrapping_sub(from.week().0);
+    key.row.is_born_in(from)
+        && from.shares_region_with(to)
+        && (1..=CARRIED_WEEKS_MAX).contains(&weeks)
+}
 
 /// The value of a [link cell](ColumnId::link): a scope that the row was moved to, and the proof.
 ///
@@ -50,6 +61,9 @@ const MOVE_LEN: usize = 32 + 64 + SCOPE_LEN;
 /// Each signer vouches for the step from the scope before it to the scope after it, and the last
 /// scope is the link's target. A link without signatures proves nothing, and only records that the
 /// row has moved.
+///
+/// A row that is carried to a later [period](crate::Week) of the region where it was born needs no signature, since whoever may
+/// write there may write where it was born too. Its link is `| the period of its birth: 8 | target: 8 |`.
 #[derive(Clone, Copy)]
 pub struct Link<'a>(&'a [u8]);
 
@@ -82,7 +96,9 @@ impl<'a> Link<'a> {
     /// The link that `cell` holds, if it is one and has a link's length.
     #[inline]
     pub fn of(cell: &'a Cell) -> Option<Self> {
-        let is_link = cell.column.is_link() && cell.value.len() % MOVE_LEN == SCOPE_LEN;
+        let length = cell.value.len();
+        let is_link =
+            cell.column.is_link() && (length % MOVE_LEN == SCOPE_LEN || length == CARRY_LEN);
         is_link.then_some(Self(&cell.value))
     }
 
@@ -126,14 +142,14 @@ impl<'a> Link<'a> {
     }
 
     #[inline]
-    fn is_signed(self) -> bool {
+    fn is_proof(self) -> bool {
         self.0.len() > SCOPE_LEN
     }
 
     /// Links have only two versions, so that nobody can overwrite a proof with anything but another.
     fn version(self) -> Version {
         Version {
-            time: HybridTimestamp::at(1 + u64::from(self.is_signed())),
+            time: HybridTimestamp::at(1 + u64::from(self.is_proof())),
             author: WriterId::MIN,
         }
     }
@@ -181,7 +197,10 @@ pub fn is_forged(key: RowKey, cell: &Cell) -> bool {
         && cell.version == link.version()
         && !cell.erased;
     let is_anchored = link.start() == ScopeId::DEPOTS || key.row.is_born_in(link.start());
-    !is_well_formed || (link.is_signed() && !is_anchored)
+    if link.0.len() == CARRY_LEN {
+        return !is_well_formed || !is_carry(key, link.start(), link.target());
+    }
+    !is_well_formed || (link.is_proof() && !is_anchored)
 }
 
 /// Whether the row's id alone proves a fragment in `scope`.
@@ -229,10 +248,10 @@ fn follow_unsigned_links(key: RowKey, cells: &[&Cell], proven: &mut SmallVec<[Sc
 }
 
 impl Document {
-    /// A signed link to `scope` from any fragment, which proves that the row was moved there.
+    /// A link to `scope` from any fragment, which proves that the row was moved there.
     #[inline]
     pub fn proof_of(&self, scope: ScopeId) -> Option<Link<'_>> {
-        self.signed_links().find(|link| link.target() == scope)
+        self.proofs().find(|link| link.target() == scope)
     }
 
     /// How this row left the global scope, if it has since lived in none of
@@ -259,10 +278,10 @@ impl Document {
     }
 
     #[inline]
-    fn signed_links(&self) -> impl Iterator<Item = Link<'_>> {
+    fn proofs(&self) -> impl Iterator<Item = Link<'_>> {
         self.all_cells()
             .filter_map(Link::of)
-            .filter(|link| link.is_signed())
+            .filter(|link| link.is_proof())
     }
 
     /// Sets the unproven fragments aside, and takes back those that have been proven since. It must
@@ -283,7 +302,7 @@ impl Document {
         if is_plain {
             return;
         }
-        let links = self.signed_links().chain(stored.signed_links());
+        let links = self.proofs().chain(stored.proofs());
         let mut linked = SmallVec::<[ScopeId; 8]>::from_iter(links.map(Link::target));
         if key.row.is_of_format_2() {
             let cells = Vec::from_iter(self.all_cells().chain(stored.all_cells()));
@@ -308,7 +327,7 @@ impl Document {
             return Ok(());
         }
         for cell in change.cells() {
-            let Some(link) = Link::of(cell).filter(|link| link.is_signed()) else {
+            let Some(link) = Link::of(cell).filter(|link| link.is_proof()) else {
                 continue;
             };
             let scope = link.target();
@@ -367,6 +386,10 @@ impl Mover<'_> {
         if let Some(link) = row.proof_of(to) {
             return link.to_cell(to);
         }
+        let root = row.value(ColumnId::LOCATION).and_then(Location::decode);
+        if let Some(from) = root.map(|it| it.scope).filter(|it| is_carry(key, *it, to)) {
+            return Link([from, to].map(|it| it.0.to_be_bytes()).as_flattened()).to_cell(to);
+        }
         // Only a move that is made outside this node's scopes has no chain, and that is refused.
         let Some(mut chain) = self.shortest_chain(key, row, to) else {
             return unsigned_link(to, to);
@@ -387,7 +410,7 @@ impl Mover<'_> {
         let root = row.value(ColumnId::LOCATION).and_then(Location::decode);
         let birthplace = root.map_or(to, |root| root.scope);
         let link = row
-            .signed_links()
+            .proofs()
             .filter(|link| self.holdings.contains(link.target()))
             .min_by_key(|link| link.0.len());
         // Any tablet can say that it found a row in the global scope, so a latecomer is not believed.
@@ -396,7 +419,16 @@ impl Mover<'_> {
         {
             return Some(birthplace.0.to_be_bytes().to_vec());
         }
-        link.map(|link| link.0.to_vec())
+        // The right to a period is the right to all of its region's.
+        let is_carried = |link: &Link| link.0.len() == CARRY_LEN;
+        link.map(|it| {
+            if is_carried(&it) {
+                &it.0[..SCOPE_LEN]
+            } else {
+                it.0
+            }
+            .to_vec()
+        })
     }
 }
 
@@ -425,6 +457,21 @@ mod tests {
         let mut row = Document::from_cells(cells);
         row.review_fragments(key);
         row.scopes().map(|scope| scope.0).collect()
+    }
+
+    #[test]
+    fn a_row_goes_unsigned_only_to_the_next_periods_of_the_region_of_its_birth() {
+        let period = |region, week| ScopeId::named(region).period(crate::Week(week));
+        let key = RowKey::new(TableId::FIRST_USER, RowId::new(1, 1, 0, period("3", 3000)));
+        let is_believed = |from: ScopeId, to: ScopeId| {
+            let link = [from, to].map(|it| it.0.to_be_bytes());
+            !is_forged(key, &Link(link.as_flattened()).to_cell(to))
+        };
+        assert!(is_believed(period("3", 3000), period("3", 3013)));
+        assert!(!is_believed(period("3", 3000), period("4", 3013)));
+        assert!(!is_believed(period("4", 3000), period("4", 3013)));
+        assert!(!is_believed(period("3", 3000), period("3", 3200)));
+        assert!(!is_believed(ScopeId::DEPOTS, period("3", 3013)));
     }
 
     #[test]

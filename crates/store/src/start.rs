@@ -75,6 +75,7 @@ pub(crate) fn load(
         schema: schema.with_blobs(&engine.blobs).unwrap_or(schema),
         holdings,
         hidden: Arc::default(),
+        scopes: Default::default(),
         row_counts,
         has_wanderers: false,
         in_doubt: Arc::default(),
@@ -126,6 +127,7 @@ pub(crate) fn load(
         });
         recent.record(sequence, head_key(key)?);
         borders.add(head_key(key)?, &head);
+        facts.scopes.insert(head_key(key)?.0);
         facts.sequence = facts.sequence.max(sequence);
     }
     let shown = without_hidden(&facts.holdings, &facts.hidden);

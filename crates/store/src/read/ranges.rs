@@ -7,7 +7,8 @@ use siding_crdt::bytes::Reader;
 use siding_crdt::fingerprint::Set;
 use siding_crdt::tombstone::is_tombstone_in;
 use siding_crdt::{
-    Cell, Document, Dot, Fingerprint, Head, Item, NodeId, RowKey, ScopeId, Version, WriterId,
+    Cell, Document, Dot, Fingerprint, Head, Item, NodeId, RowKey, ScopeId, ScopeSet, Version,
+    WriterId,
 };
 use siding_disk::{Error, Result};
 
@@ -21,19 +22,20 @@ const ITEMS_AT_ONCE: RangeInclusive<usize> = 256..=16_384;
 impl Snapshot {
     /// The scopes in which anything was ever written, in order.
     pub fn scopes(&self) -> Result<Vec<ScopeId>> {
-        let (mut scopes, mut next) = (Vec::new(), Some(0));
-        while let Some(first) = next.take() {
-            let last = keys::head(ScopeId(u64::MAX), WriterId::MAX);
-            if let Some((key, _)) = self
-                .scan_between(&keys::head(ScopeId(first), WriterId::MIN), &last)
-                .advance()?
-            {
-                let (scope, _) = head_key(key)?;
-                scopes.push(scope);
-                next = scope.0.checked_add(1);
+        Ok(self.facts().scopes.iter().copied().collect())
+    }
+
+    /// Those of them that are in `wanted`.
+    pub fn scopes_in(&self, wanted: &ScopeSet) -> Vec<ScopeId> {
+        let written = &self.facts().scopes;
+        match wanted {
+            ScopeSet::Only(named) if named.len() < written.len() => {
+                let all = named.iter().copied().filter(|it| *it != ScopeId::GLOBAL);
+                let all = std::iter::once(ScopeId::GLOBAL).chain(all);
+                all.filter(|it| written.contains(it)).collect()
             }
+            _ => (written.iter().copied().filter(|it| wanted.contains(*it))).collect(),
         }
-        Ok(scopes)
     }
 
     pub fn head(&self, scope: ScopeId, writer: WriterId) -> Result<Option<Head>> {

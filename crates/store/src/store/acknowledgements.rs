@@ -31,6 +31,13 @@ impl Snapshot {
         read(self, &key(ASKED, scope))
     }
 
+    /// The scopes in which one is.
+    pub fn scopes_with_questions(&self) -> Result<Vec<ScopeId>> {
+        let scope = |key: &[u8]| Some(ScopeId(u64::from_be_bytes(*key.last_chunk()?)));
+        let scopes = self.locals(ASKED).decoded(move |key, _| Ok(scope(key)));
+        scopes.filter_map(Result::transpose).collect()
+    }
+
     /// Every member of `scope` has acknowledged what this node had at this time.
     pub fn acknowledged_until(&self, scope: ScopeId) -> Result<u64> {
         Ok(read(self, &key(ACKNOWLEDGED, scope))?.unwrap_or(0))

@@ -280,7 +280,9 @@ impl Collector {
         if self.epochs.lock().searched.replace(snapshot.sequence()) == Some(snapshot.sequence()) {
             return Ok(());
         }
-        for scope in snapshot.scopes()? {
+        let mut scopes = BTreeSet::from_iter(snapshot.scopes_with_tombstones()?);
+        scopes.extend(snapshot.scopes_with_questions()?);
+        for scope in snapshot.scopes_in(&ScopeSet::Only(scopes)) {
             let epochs = self.epochs.lock();
             let is_waiting = epochs.scopes.get(&scope).is_some_and(GcEpoch::is_waiting);
             drop(epochs);

@@ -32,12 +32,7 @@ pub(crate) struct SharedSnapshot {
 
 impl SharedSnapshot {
     pub(crate) fn new(snapshot: Snapshot, scopes: &ScopeSet) -> Result<Self> {
-        let scopes = Vec::from_iter(
-            snapshot
-                .scopes()?
-                .into_iter()
-                .filter(|scope| scopes.contains(*scope)),
-        );
+        let scopes = snapshot.scopes_in(scopes);
         Ok(Self { snapshot, scopes })
     }
 

@@ -278,7 +278,7 @@ impl Clerk<'_> {
         let noticing = self.companions(changed_in);
         for to in Vec::from_iter(border.destinations.keys().copied()) {
             let has_arrival = entered.contains(&to);
-            if has_arrival || (shown.contains(to) && noticing.contains(to)) {
+            if has_arrival || (shown.contains(to) && noticing.has_region_of(to)) {
                 let named = self.to_clear(&border, to)?;
                 if has_arrival || !border.uncleared(to, &named).is_empty() {
                     self.clear(&mut border, to, &named)?;
@@ -397,7 +397,7 @@ impl Clerk<'_> {
     fn to_clear(&self, border: &Border, to: ScopeId) -> Result<Vec<(Naming, Seq)>> {
         let readers = self.companions([to]);
         let matters = |naming: &Naming| {
-            readers.contains(naming.by)
+            readers.has_region_of(naming.by)
                 && ![to, naming.by, ScopeId::GLOBAL].contains(&naming.written_in)
         };
         let here = border.named_in(&self.known, None).into_iter();
@@ -495,7 +495,7 @@ impl Clerk<'_> {
         for (naming, position) in named {
             let matters = ![ScopeId::GLOBAL, from, naming.written_in].contains(&naming.by);
             let is_news = border.named_elsewhere.get(&naming) < Some(&position);
-            if matters && is_news && from != ScopeId::GLOBAL && readers.contains(naming.by) {
+            if matters && is_news && from != ScopeId::GLOBAL && readers.has_region_of(naming.by) {
                 let named = (naming.written_in, Dependency::at(naming.lane, position));
                 news.entry(naming.by).or_default().push(named);
             }
@@ -600,7 +600,8 @@ impl Clerk<'_> {
         Ok(true)
     }
 
-    /// The scopes that some node holds together with one of `scopes`.
+    /// The scopes that some node holds together with one of `scopes`. A tablet may still show any period of its regions that is cut
+    /// off, so whatever it may be waiting for must go by their regions.
     fn companions(&self, scopes: impl IntoIterator<Item = ScopeId>) -> ScopeSet {
         let scopes = BTreeSet::from_iter(scopes);
         if scopes.contains(&ScopeId::GLOBAL) {
@@ -612,7 +613,7 @@ impl Clerk<'_> {
         };
         let mut companions = scopes.clone();
         for group in self.borders.groups.iter().flatten().chain(own) {
-            if !group.is_disjoint(&scopes) {
+            if scopes.iter().any(|it| it.kin_in(group).next().is_some()) {
                 companions.extend(group);
             }
         }
