@@ -24,6 +24,13 @@ pub fn boot_id() -> Option<u128> {
     u128::from_str_radix(&id.trim_end().replace('-', ""), 16).ok()
 }
 
+/// Time since some moment, in steps of up to 20 ms. It is several times quicker to read than an `Instant`.
+#[inline]
+pub fn rough_milliseconds() -> u64 {
+    let now = clock_gettime(ClockId::MonotonicCoarse);
+    now.tv_sec as u64 * 1000 + now.tv_nsec as u64 / 1_000_000
+}
+
 /// The time since the [boot](boot_id), sleep included. Nobody can set it.
 pub fn uptime() -> Option<Duration> {
     clock_gettime(ClockId::Boottime).try_into().ok()
