@@ -39,6 +39,7 @@ A wrong guess in the cases: small tables beside a large one are moved to the fir
 
 The price is that each period keeps its heads, at about 130 bytes for each run that wrote there, and that the deletes pass through the history.
 
-A later edit of a retired row was to stay on its tablet. It is delivered and listed on the depots instead, which keeps it in more places and holds nothing back.
+A later edit of a retired row is delivered as any is, since to refuse it would hold back the rest of its tablet's work. That tablet would then have dropped the period without a word. So the calendar says
+how far rows are retired, an overdue tablet may read those periods, and it keeps one for as long as it lists an edit there.
 
 The archive is a whole backup. One with only the retired periods would be smaller, but its rows would lack the assets and staff that they refer to.

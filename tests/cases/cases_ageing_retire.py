@@ -1,5 +1,6 @@
 """`siding.retire`: the head office writes an archive, and deletes the rows of old periods."""
 import random
+import subprocess
 import threading
 import time
 
@@ -90,7 +91,16 @@ def late_work_among_retired_rows_is_not_lost(f):
     tablet.rows("SELECT siding.sync_now()")
     clock.age(office, tablet)
     comes_to(f, "delivered", office, ROWS, having(2))
-    comes_to(f, "listed", office, "SELECT kind, row_data ->> 'id', row_data ->> 'note' FROM siding.conflicts", [("update_delete", "1", "late")])
+    clock.age(office, tablet)
+    tablet.stop()
+    tablet.start()
+    for node in office, tablet:
+        comes_to(f, "listed", node, "SELECT kind, row_data ->> 'note' FROM siding.conflicts", [("update_delete", "late")], 10)
+    status = f.command("status", "--data", tablet.dir)
+    f.expect(until(lambda: "had retired" in subprocess.run(status, capture_output=True, text=True).stdout, 30), "warned: the tablet's status is silent")
+    office.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    clock.age(office, tablet)
+    comes_to(f, "dropped", tablet, "SELECT count(*), (SELECT count(*) FROM siding.conflicts) FROM siding.periods WHERE state = 'aged'", [("0", "0")])
 
 
 @case("held")

@@ -14,6 +14,7 @@
 //! table      row             column             value
 //! CALENDAR   FLEET_ROW       PROGRESS           that of the regions that no member has held
 //!                            DEPOT_WEEKS        how much longer regional depots hold periods, if not for ever
+//!                            RETIRED            the last week whose rows `siding.retire` may have deleted
 //!                            FIRST_OPENING + n  the first week of an opening whose last is n. None is ever taken back.
 //!            region          PROGRESS           Progress
 //! ANSWERS    node, region    ANSWER             the weeks up to which the node has heard that periods are closed, and has dropped them
@@ -38,6 +39,7 @@ pub(crate) const FLEET_ROW: RowKey = RowKey {
 };
 pub(crate) const PROGRESS: ColumnId = ColumnId(16);
 pub(crate) const DEPOT_WEEKS: ColumnId = ColumnId(17);
+pub(crate) const RETIRED: ColumnId = ColumnId(18);
 const FIRST_OPENING: u32 = 1 << 16;
 /// No honest opening has more weeks.
 pub(crate) const LONGEST_OPENING: u16 = 400;
@@ -56,6 +58,8 @@ pub struct Calendar {
     pub usual: Progress,
     /// See `siding.set_depot_retention`.
     pub depot_weeks: Option<u16>,
+    /// See `siding.retire`.
+    pub retired: Week,
     /// Where the first opening was written.
     pub beginning: Dependency,
 }
@@ -223,6 +227,7 @@ impl Roster {
             opened,
             usual,
             depot_weeks: row.value(DEPOT_WEEKS).and_then(decode).flatten(),
+            retired: row.value(RETIRED).and_then(decode).unwrap_or_default(),
             beginning,
         }))
     }
@@ -285,9 +290,19 @@ impl Roster {
                 Week(0)
             })
         };
+        let mut readable = calendar.expand(regions, first_readable)?;
+        // They are nearly empty, and it must learn which of its edits have come too late.
+        if let (ScopeSet::Only(readable), ScopeSet::Only(regions)) = (&mut readable, regions) {
+            for week in calendar
+                .weeks_from(Week(0))
+                .take_while(|it| *it <= calendar.retired)
+            {
+                readable.extend(regions.iter().map(|it| it.period(week)));
+            }
+        }
         Ok(Holdings {
             due: self.with_present_periods(regions)?,
-            readable: calendar.expand(regions, first_readable)?,
+            readable,
         })
     }
 }

@@ -3,7 +3,7 @@
 use siding_store::{Location, ScopeId, Week};
 
 use crate::calendar::{
-    ANSWER, DEPOT_WEEKS, FLEET_ROW, LONGEST_OPENING, PROGRESS, answer_row, opening_column,
+    ANSWER, DEPOT_WEEKS, FLEET_ROW, LONGEST_OPENING, PROGRESS, RETIRED, answer_row, opening_column,
     region_row,
 };
 use crate::certificate::encode;
@@ -54,6 +54,20 @@ impl Membership {
         self.administrator()?;
         let mut change = Change::default();
         change.restate(FLEET_ROW, DEPOT_WEEKS, &weeks);
+        self.commit(change)
+    }
+
+    /// Says that the rows of the periods up to `week` are being retired.
+    pub fn state_retired(&self, week: Week) -> Result<()> {
+        if self
+            .roster()
+            .calendar()?
+            .is_none_or(|it| it.retired >= week)
+        {
+            return Ok(());
+        }
+        let mut change = Change::default();
+        change.restate(FLEET_ROW, RETIRED, &week);
         self.commit(change)
     }
 

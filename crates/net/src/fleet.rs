@@ -13,6 +13,7 @@ pub(crate) mod office;
 pub(crate) mod placement;
 pub(crate) mod releases;
 pub(crate) mod restrictions;
+mod retired_edits;
 pub(crate) mod retirement;
 pub(crate) mod safety;
 pub(crate) mod shedding;

@@ -471,6 +471,11 @@ impl Network {
         crate::fleet::leaving::age_now(&self.node, is_cancelled)
     }
 
+    /// Whether this node has edited rows that the head office had retired, and nobody has dismissed that yet.
+    pub fn has_retired_edits(&self) -> bool {
+        self.node.authority.leaving.has_retired_edits()
+    }
+
     /// Takes in that a backup of the snapshot `saved` has been kept, which is `lacking` some large values.
     pub fn note_backup(&self, saved: &Snapshot, lacking: &HashSet<BlobId>) -> Result<()> {
         safety::record_backup(&self.node, saved, lacking)?;

@@ -24,6 +24,8 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const UNSAFE: &str = "a second depot or a backup";
 const UNSAFE_ON_DEPOTS: &str = "a second full depot or a backup";
 
+const RETIRED_EDITS: &str = "This node has edited rows that the head office had retired. The edits stay in siding.conflicts until you dismiss them.";
+
 #[derive(Default)]
 pub(crate) struct Ageing {
     /// Held throughout a pass.
@@ -132,8 +134,19 @@ impl Engine {
             .map_err(from_members)
     }
 
-    /// For a depot's status: the regions whose rows should have left, or been closed, and what they wait for.
+    /// For the status.
     pub fn ageing_warnings(&self) -> Result<Vec<String>> {
+        let mut warnings = self.late_steps()?;
+        warnings.extend(
+            self.network
+                .has_retired_edits()
+                .then(|| RETIRED_EDITS.to_owned()),
+        );
+        Ok(warnings)
+    }
+
+    /// On a depot: the regions whose rows should have left, or been closed, and what they wait for.
+    fn late_steps(&self) -> Result<Vec<String>> {
         let own = self
             .network
             .membership()

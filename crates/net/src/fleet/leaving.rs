@@ -21,6 +21,7 @@ use siding_members::{Calendar, Member, Roster};
 use siding_store::{Dependency, NodeId, NodeRole, ScopeId, ScopeSet, Snapshot, Week, WriterId};
 use tokio::time::timeout;
 
+use super::retired_edits::with_retired_edits;
 use super::safety::{Effort, POLL_INTERVAL, Safety};
 use crate::Result;
 use crate::node::Node;
@@ -50,6 +51,7 @@ struct Periods {
     /// Those that linger no more.
     let_go: BTreeSet<ScopeId>,
     safe: BTreeSet<ScopeId>,
+    has_retired_edits: bool,
 }
 
 /// A batch is held back.
@@ -114,6 +116,11 @@ impl Leaving {
             own.readable.contains(*it) && !hidden.contains(it) && !periods.let_go.contains(it)
         });
         own.holdings.union(&ScopeSet::Only(past))
+    }
+
+    /// Whether it keeps a period for the sake of its own edits of retired rows.
+    pub fn has_retired_edits(&self) -> bool {
+        self.periods.lock().has_retired_edits
     }
 
     /// The periods that are not to be handed over yet.
@@ -187,7 +194,10 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
     }
 
     let past = past_periods(&own, &snapshot);
+    let kept = with_retired_edits(node.id, &snapshot, &calendar, &past)?;
+    let past = &past - &kept;
     let mut periods = leaving.periods.lock();
+    periods.has_retired_edits = !kept.is_empty();
     periods.let_go.retain(|it| past.contains(it));
     periods.safe.retain(|it| past.contains(it));
     let doubtful = &past - &periods.safe;
@@ -241,6 +251,10 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
         return Ok(true);
     }
     *rest = None;
+    // The deletes may have come since the review began.
+    if !with_retired_edits(node.id, &node.store.snapshot(), &calendar, &doubtful)?.is_empty() {
+        return Ok(true);
+    }
     // No write may come between the verdict and the drop. So first they are stopped, and then it is checked that none has come.
     leaving.periods.lock().let_go.extend(&doubtful);
     node.store

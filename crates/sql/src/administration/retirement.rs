@@ -25,13 +25,15 @@ fn retire(call: &Call) -> Result<Value> {
     let &Value::Date(before) = call.value(0) else {
         bail!(NULL_VALUE_NOT_ALLOWED, "the date cannot be null");
     };
-    let calendar = engine.network.membership().roster().calendar();
     if !runner.transaction.holds_everything() {
         bail!(INSUFFICIENT_PRIVILEGE, "only a full depot may retire rows");
-    } else if calendar.map_err(from_members)?.is_none() {
+    }
+    let membership = engine.network.membership();
+    let Some(calendar) = membership.roster().calendar().map_err(from_members)? else {
         let error = error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "no table's rows age");
         return Err(error.with_hint("Only aged rows are retired. See siding.set_retention."));
-    } else if !path.is_absolute() {
+    };
+    if !path.is_absolute() {
         bail!(INVALID_NAME, "the archive's path must be absolute");
     } else if path.symlink_metadata().is_ok() {
         let error = error!(DUPLICATE_FILE, "\"{}\" exists already", path.display());
@@ -54,7 +56,9 @@ fn retire(call: &Call) -> Result<Value> {
         error.with_hint("No row was retired.")
     })?;
     let since_1970 = i64::from(before) * DAY - timestamp_from_unix_micros(0) / 1_000_000;
-    let last = Week::of(since_1970 - 1);
+    // No region's periods have left after those of the regions that nobody holds.
+    let last = Week::of(since_1970 - 1).min(calendar.usual.cut_off);
+    membership.state_retired(last).map_err(from_members)?;
     let retired = (engine.database).retire(last, &archived.snapshot, &archived.lacking, &check)?;
     tracing::info!(rows = retired.rows, archive = %path.display(), "retired old rows");
     runner.notice(error!(
