@@ -59,7 +59,13 @@ fn retire(call: &Call) -> Result<Value> {
     // No region's periods have left after those of the regions that nobody holds.
     let last = Week::of(since_1970 - 1).min(calendar.usual.cut_off);
     membership.state_retired(last).map_err(from_members)?;
-    let retired = (engine.database).retire(last, &archived.snapshot, &archived.lacking, &check)?;
+    let retired = (engine.database).retire(
+        &runner.transaction,
+        last,
+        &archived.snapshot,
+        &archived.lacking,
+        &check,
+    )?;
     tracing::info!(rows = retired.rows, archive = %path.display(), "retired old rows");
     runner.notice(error!(
         SUCCESSFUL_COMPLETION,

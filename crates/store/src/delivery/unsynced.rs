@@ -31,6 +31,7 @@ use siding_crdt::{Dependency, NodeId, ScopeId, ScopeSet};
 use siding_disk::{Error, Result};
 
 use crate::cuts::Commits;
+use crate::delivery::grown_trails::GrownTrails;
 use crate::delivery::skipped_numbers::SkippedNumbers;
 use crate::keys::{self, Sink};
 use crate::read::snapshot::Snapshot;
@@ -330,6 +331,7 @@ pub(crate) struct UnsyncedCommits {
     pub(crate) last_number: u64,
     pub(crate) skipped: SkippedNumbers,
     pub(crate) trails: BTreeMap<TrailName, Trail>,
+    pub(crate) grown: GrownTrails,
     /// How often each peer has been found to have lost something in this run.
     pub(crate) losses: BTreeMap<NodeId, u64>,
     /// How often writes of this node's have come back in this run.
@@ -359,6 +361,7 @@ impl UnsyncedCommits {
         }
         tally.skipped = SkippedNumbers::load(snapshot)?;
         if await_salvage {
+            tally.grown.start_again(u64::MAX);
             for trail in tally.trails.values_mut() {
                 for stretch in &mut trail.stretches {
                     stretch.sequence = u64::MAX;
@@ -371,6 +374,7 @@ impl UnsyncedCommits {
     }
 
     fn fit_to(&mut self, now: &Snapshot) -> Result<()> {
+        self.grown.start_again(now.sequence());
         for (name, trail) in &mut self.trails {
             if !matches!(name, TrailName::Closed(_)) {
                 trail.fit_to(now)?;
@@ -500,6 +504,7 @@ impl UnsyncedCommits {
         for (name, stretch) in new.stretches {
             self.returns += u64::from(matches!(name, TrailName::Returned(_)));
             let trail = self.trails.entry(name.clone()).or_default();
+            self.grown.note_stretch(stretch.sequence, name.clone());
             trail.push(&name, stretch);
         }
         if written.is_ok() {

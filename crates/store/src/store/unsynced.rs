@@ -1,6 +1,7 @@
 //! Noting how far peers have this node's commits, and asking what they lack (`delivery/unsynced.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use siding_crdt::{Dependency, NodeId, ScopeId, ScopeSet, Seq};
 use siding_disk::Result;
@@ -10,6 +11,9 @@ use crate::keys::{Lane, Sink};
 use crate::read::snapshot::Snapshot;
 use crate::rocks::engine::Writes;
 use crate::store::Store;
+
+/// The trails that are closed come after all others.
+const FIRST_CLOSED: TrailName = TrailName::Closed(0);
 
 /// Leave to move one peer's marks on, which lasts until that peer is next found to have lost something. A connection to
 /// a depot can outlive the depot's restore by some seconds, and must not undo what the new one has shown.
@@ -173,7 +177,11 @@ impl Store {
             given_up.extend(trail.parts.keys());
         }
         given_up.retain(|(peer, scope)| has_given_up(*peer, *scope));
-        for trail in self.pipeline.delivery.lock().trails.values_mut() {
+        let tally = &mut *self.pipeline.delivery.lock();
+        for (peer, _) in &given_up {
+            tally.grown.forget(*peer);
+        }
+        for trail in tally.trails.values_mut() {
             for &(peer, scope) in &given_up {
                 let kept = trail.follow(0, |it| it.reach.iter().all(|write| write.scope != scope));
                 trail.set_mark(peer, kept.min(trail.mark(peer)));
@@ -191,6 +199,7 @@ impl Store {
     ) -> Comparison {
         let mut has_found_loss = false;
         let tally = &mut *self.pipeline.delivery.lock();
+        tally.grown.forget(peer);
         for (name, trail) in &mut tally.trails {
             let mark = trail.mark(peer);
             // A scope that this node has given up is compared with nobody.
@@ -218,7 +227,26 @@ impl Store {
     /// Takes note that a peer shows all that the snapshot `sequence` has in `scopes`. False if `since` is out of date,
     /// which takes a new comparison.
     pub fn note_synced(&self, since: &Comparison, sequence: u64, scopes: &ScopeSet) -> bool {
-        self.note_synced_where(since, sequence, |scope| scopes.contains(scope))
+        let tally = &mut *self.pipeline.delivery.lock();
+        if tally.losses.get(&since.peer) != Some(&since.losses) {
+            return false;
+        }
+        let follow = |(name, trail): (&TrailName, &mut Trail)| {
+            move_on((name, trail), since.peer, sequence, |it| {
+                scopes.contains(it)
+            });
+        };
+        match tally.grown.take(since.peer, sequence, scopes) {
+            Some(grown) => {
+                for name in grown {
+                    tally.trails.range_mut(&name..=&name).for_each(follow);
+                }
+                // They have grown under other names.
+                tally.trails.range_mut(FIRST_CLOSED..).for_each(follow);
+            }
+            None => tally.trails.iter_mut().for_each(follow),
+        }
+        true
     }
 
     /// The same for the scopes that `is_synced` picks. Unlike a [`ScopeSet`], they need not include the global one.
@@ -232,19 +260,9 @@ impl Store {
         if tally.losses.get(&since.peer) != Some(&since.losses) {
             return false;
         }
-        let is_shown = |stretch: &Stretch| {
-            stretch.sequence <= sequence && stretch.reach.iter().all(|it| is_synced(it.scope))
-        };
-        for (name, trail) in &mut tally.trails {
-            if !matches!(name, TrailName::Closed(_)) || sequence <= trail.closed_at {
-                let mark = trail.follow(trail.mark(since.peer), is_shown);
-                trail.set_mark(since.peer, mark);
-                trail.move_parts(
-                    (name, since.peer),
-                    |part| part,
-                    |_, stretch, write| stretch.sequence <= sequence && is_synced(write.scope),
-                );
-            }
+        tally.grown.forget(since.peer);
+        for trail in &mut tally.trails {
+            move_on(trail, since.peer, sequence, &is_synced);
         }
         true
     }
@@ -262,6 +280,7 @@ impl Store {
         if tally.losses.get(&since.peer) != Some(&since.losses) {
             return Ok(false);
         }
+        tally.grown.forget(since.peer);
         for (written, end, reach) in cut.commits.trails {
             if written.iter().all(|scope| scopes.contains(*scope))
                 && let Some(trail) = tally.trails.get_mut(&TrailName::Commits(written))
@@ -278,11 +297,14 @@ impl Store {
     /// tells, since a scope of theirs has been given up.
     pub fn own_lanes(&self, only_given_up: bool) -> BTreeSet<Lane> {
         let mut lanes = BTreeSet::new();
-        for (name, trail) in &self.pipeline.delivery.lock().trails {
-            if !only_given_up || matches!(name, TrailName::Closed(_)) {
-                let needs = trail.stretches.iter().flat_map(|stretch| &stretch.reach);
-                lanes.extend(needs.map(|need| (need.scope, need.writer)));
-            }
+        let first = if only_given_up {
+            Bound::Included(FIRST_CLOSED)
+        } else {
+            Bound::Unbounded
+        };
+        for (_, trail) in (self.pipeline.delivery.lock().trails).range((first, Bound::Unbounded)) {
+            let needs = trail.stretches.iter().flat_map(|stretch| &stretch.reach);
+            lanes.extend(needs.map(|need| (need.scope, need.writer)));
         }
         lanes
     }
@@ -310,7 +332,9 @@ impl Store {
             heads.get(&(need.scope, need.writer)).copied().unwrap_or(0) >= need.position
         };
         let mut has_found_loss = false;
-        for (name, trail) in &mut self.pipeline.delivery.lock().trails {
+        let tally = &mut *self.pipeline.delivery.lock();
+        tally.grown.forget(peer);
+        for (name, trail) in &mut tally.trails {
             if !only_given_up || matches!(name, TrailName::Closed(_)) {
                 let shown = trail.follow(0, |stretch| stretch.reach.iter().all(is_met));
                 let next = trail.after(shown).first();
@@ -392,4 +416,26 @@ impl Store {
         }
         written
     }
+}
+
+/// Moves the marks of `peer`, which shows all that the snapshot `sequence` has in the scopes that `is_synced` picks.
+fn move_on(
+    (name, trail): (&TrailName, &mut Trail),
+    peer: NodeId,
+    sequence: u64,
+    is_synced: impl Fn(ScopeId) -> bool,
+) {
+    if matches!(name, TrailName::Closed(_)) && sequence > trail.closed_at {
+        return;
+    }
+    let is_shown = |stretch: &Stretch| {
+        stretch.sequence <= sequence && stretch.reach.iter().all(|it| is_synced(it.scope))
+    };
+    let mark = trail.follow(trail.mark(peer), is_shown);
+    trail.set_mark(peer, mark);
+    trail.move_parts(
+        (name, peer),
+        |part| part,
+        |_, stretch, write| stretch.sequence <= sequence && is_synced(write.scope),
+    );
 }

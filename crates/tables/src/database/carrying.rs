@@ -181,11 +181,11 @@ pub(super) fn needed_among(
     Ok(carrier.carried.into_keys().collect())
 }
 
-/// The rows of the `periods` that are being retired which must stay: those that are needed or `incomplete`, with all that goes with them.
+/// The rows that must stay when `periods` are retired: those that are `incomplete`, those of `judged` that are needed, and all that goes with them.
 pub(super) fn not_to_be_retired(
     store: &Store,
     snapshot: &Snapshot,
-    periods: &[ScopeId],
+    (periods, judged): (&Arc<BTreeSet<ScopeId>>, &[ScopeId]),
     incomplete: impl Iterator<Item = RowKey>,
     check: &dyn Fn() -> Result<()>,
 ) -> Result<BTreeSet<RowKey>> {
@@ -198,8 +198,8 @@ pub(super) fn not_to_be_retired(
     carrier.links = Vec::from_iter(keys.filter_map(|it| catalog.link(it)));
     (carrier.links).retain(|it| !it.decides_scope() && retention::ages(catalog, it.parent));
     carrier.calls.clear();
-    carrier.retiring = Some(periods.iter().copied().collect());
-    for &period in periods {
+    carrier.retiring = Some(Arc::clone(periods));
+    for &period in judged {
         check()?;
         carrier.judge_period(period)?;
     }
@@ -232,7 +232,7 @@ struct Carrier<'a> {
     queue: Vec<RowKey>,
     calls: Vec<Arc<Call>>,
     /// If rows are judged for `siding.retire`: its periods. They then count as one, and no other as leaving.
-    retiring: Option<BTreeSet<ScopeId>>,
+    retiring: Option<Arc<BTreeSet<ScopeId>>>,
 }
 
 impl<'a> Carrier<'a> {
@@ -320,6 +320,7 @@ impl<'a> Carrier<'a> {
     fn weeks_of_row(&self, key: RowKey, row: &Document) -> Result<(Week, Week)> {
         let (week, cut_off) = self.weeks_of(row.scope().unwrap_or(ScopeId::GLOBAL))?;
         if let Some((call, leader)) = call_for(&self.calls, &self.snapshot.stored, (key, row))?
+            && row.scope() == Some(call.region)
             && let Some((table, its_row)) = self.read(leader)?
             // A late write may have made it young again.
             && retention::due_of(table, leader.row, &its_row).is_some_and(|it| it <= call.terms.week)

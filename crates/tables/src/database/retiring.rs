@@ -4,13 +4,18 @@
 //! write that the archive lacks is listed. The periods themselves stay, with their heads.
 
 use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
 
 use siding_store::{BlobId, Dot, RowKey, ScopeId, Snapshot, TableId, Week, WriterId};
 use siding_values::Result;
 
 use super::Database;
 use super::carrying::not_to_be_retired;
+use super::locks::{TableLock, Wait};
+use super::transaction::Transaction;
 use crate::errors::from_store;
+use crate::schema::catalog::Table;
+use crate::schema::retention::ages;
 
 /// What a call of [`Database::retire`] has done.
 #[derive(Default)]
@@ -26,6 +31,7 @@ impl Database {
     /// Deletes the rows of the periods up to `last` that have left the tablets. The archive has all of `archived` but the values `lacking`.
     pub fn retire(
         &self,
+        caller: &Transaction,
         last: Week,
         archived: &Snapshot,
         lacking: &HashSet<BlobId>,
@@ -43,13 +49,23 @@ impl Database {
         }
         // No row leaves the tablets before those that refer to it, so this order keeps the foreign keys.
         periods.sort_unstable_by_key(|it| it.week());
-        let incomplete = lacking.iter().map(|it| it.row);
-        let kept = not_to_be_retired(self.store(), &snapshot, &periods, incomplete, check)?;
         drop(snapshot);
+        let all = Arc::new(BTreeSet::from_iter(periods.iter().copied()));
+        let judge = |judged: &[ScopeId], incomplete: &[RowKey]| {
+            let (snapshot, incomplete) = (self.background_snapshot(), incomplete.iter().copied());
+            not_to_be_retired(self.store(), &snapshot, (&all, judged), incomplete, check)
+        };
+        without_writers(caller, || Ok(()))?;
+        let mut kept = judge(&periods, &Vec::from_iter(lacking.iter().map(|it| it.row)))?;
 
         let mut retired = Retired::default();
         for period in periods {
-            match self.retire_period(period, archived, &kept, check)? {
+            let outcome = without_writers(caller, || {
+                // Clients may have referred to its rows since.
+                kept.extend(judge(&[period], &[])?);
+                self.retire_period(period, archived, &kept, check)
+            });
+            match outcome? {
                 Some(rows) => retired.rows += rows,
                 None => retired.changed_periods += 1,
             }
@@ -95,4 +111,22 @@ impl Database {
         store.commit(draft).map_err(from_store)?;
         Ok(Some(count))
     }
+}
+
+/// Runs `work` while no other client of this node writes a table that ages, or one that refers to such a table.
+fn without_writers<T>(caller: &Transaction, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let (catalog, savepoint) = (caller.catalog(), caller.savepoint());
+    let refers_to_aged = |table: &Table| {
+        let mut links = table.constraints.iter().filter_map(|it| catalog.link(it));
+        links.any(|it| ages(&catalog, it.parent))
+    };
+    let mut tables = (catalog.tables()).filter(|it| ages(&catalog, it) || refers_to_aged(it));
+    let locked = tables.try_for_each(|it| {
+        caller
+            .lock_table(it.oid, TableLock::Exclusive, Wait::Block)
+            .map(drop)
+    });
+    let outcome = locked.and_then(|()| work());
+    caller.roll_back_to(&savepoint);
+    outcome
 }

@@ -96,7 +96,11 @@ pub(crate) fn call_for<'a>(
     stored: &Snapshot,
     (mut key, row): (RowKey, &Document),
 ) -> Result<Option<(&'a Arc<Call>, RowKey)>> {
-    let in_region = |call: &&Arc<Call>| row.scope() == Some(call.region);
+    // A node that has answered can still take the row to another region, by moving its parent. Only to be carried ends that.
+    let in_region = |call: &&Arc<Call>| {
+        let is_carried = |it: ScopeId| it != call.region && it.shares_region_with(call.region);
+        row.has_fragment(call.region) && !row.scope().is_some_and(is_carried)
+    };
     if !calls.iter().any(|it| in_region(&it)) {
         return Ok(None);
     }
