@@ -74,6 +74,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A depot gives a scope up](scopes-and-safety.md)
 - [Ageing by periods](ageing.md)
 - [Rows from before a rule, and retiring](earlier-rows-and-retiring.md)
+- [What grows with the years](years.md)
 - [Syncing with 0.6.0](syncing-with-0.6.md)
 - [A backlog that shows in steps](steps.md)
 - [The waits of one tablet's return](return.md)

@@ -43,3 +43,10 @@ A later edit of a retired row is delivered as any is, since to refuse it would h
 how far rows are retired, an overdue tablet may read those periods, and it keeps one for as long as it lists an edit there.
 
 The archive is a whole backup. One with only the retired periods would be smaller, but its rows would lack the assets and staff that they refer to.
+
+## An independent check
+
+A model that wrote none of this crossed both with open transactions, actions of keys, moves and migrations (`--case ageing_crossed`). Two of its ten cases failed.
+
+- `retire` took no lock, so its own node's open transactions committed edits and children of rows that were gone. It now locks the tables for each period, and judges that period again.
+- A tablet that had answered moved a parent to another region, which took the closed children out of the call. A row now stays closed until it is carried.
