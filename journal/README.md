@@ -28,7 +28,8 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Sums, groups, duplicates and local tables](merge-policies.md)
 - [The storage engine](storage-engine.md)
 - [How rows lie on disk: packs](row-layout.md)
-- [Bulk rows outside RocksDB: segments](segments.md)
+- [Bulk rows outside RocksDB: segments](segments.md), and [checks of them](segment-checks.md)
+- [The bytes of a segment, and how rows are read from layers](segment-files.md)
 - [Publishing without a stall](publishing.md)
 - [One pipeline in the store's write path](write-pipeline.md)
 - [A cache of key ranges above RocksDB](page-cache.md)
@@ -122,6 +123,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [The planner and the executor](query-engine.md)
 - [Large queries on a tablet](large-queries.md)
 - [Migrations that do less](light-migrations.md)
+- [A regression in small commits that was not there](small-commits-regression.md)
 - [Limits on memory](memory-limits.md)
 - [Statements that outgrow memory](spilling.md)
 - [Collations](collations.md)
@@ -156,3 +158,5 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [What the fixes after 0.4.0 cost](cost-of-fixes.md)
 - [Running on other kernels](platforms.md), and [on ARM, on Windows and inside an application](embedding.md)
 - [The main job at full size](full-size.md)
+- [Benchmark runs between 0.4.0 and 0.5.0](benchmark-runs-0.4.md)
+- [Where the main job's time goes](where-the-time-goes.md)
