@@ -160,3 +160,4 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [The main job at full size](full-size.md)
 - [Benchmark runs between 0.4.0 and 0.5.0](benchmark-runs-0.4.md)
 - [Where the main job's time goes](where-the-time-goes.md)
+- [What the tests found while segments came in](making-0.7.0-segments.md)

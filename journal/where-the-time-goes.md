@@ -77,7 +77,8 @@ The depot will be next: it needs 21 µs a row on six busy cores, and shows all o
 | Before, 8 cores seen | 293 | 208 | 81 | 1.5 | 3.3 | **687**, which fails the run |
 | With [their fixes](hotspots.md) and segments, pinned | 108 | 83 | 29 | 1.06 | 2.2 | 407 |
 
-So a hotspot is still a little slower than none, for a tablet that encodes its week for its mates too. In the second run the depot restarted once, for its small disk.
+So a hotspot is still a little slower than none, for a tablet that encodes its week for its mates too. It might encode it only once if its uploads took the steps that its mates are sent, for about a tenth more bytes. That is untried.
+In the second run the depot restarted once, for its small disk.
 
 ## Wrong turns
 
