@@ -54,4 +54,5 @@ To fold old tallies was only reasoned about: a run that was thought dead can del
 It saves 64 bytes that do not compress. The resulting size was not measured.
 
 **100,000 scopes.** The list of scopes is now in memory, and the collector seeks only those that have tombstones. We took that for the whole cost, and it was not: with 37,500 scopes a commit still took the head office 67 ms.
-The profile was nearly all in the trails of its own commits, which every acknowledgement went through. It now follows those that have grown. A depot's return still goes through them all.
+The profile was nearly all in the trails of its own commits, which every acknowledgement went through. It now follows those that have grown, and a commit takes 6 ms, with a flat profile.
+A depot's return still goes through them all, and went from 126 to 60 ms. Neither was compared with 375 scopes, or run with 100,000.

@@ -1,6 +1,6 @@
 # BALLAST-6: a tablet that lingers in a period is held back for ever
 
-**Found by** one run in three of a new case of [earlier rows](../earlier-rows-and-retiring.md), and then reproduced without those.
+**Found by** one run of a new case of [earlier rows](../earlier-rows-and-retiring.md), and then reproduced without those.
 
 **How it showed.** Rows had been carried from period A to period Q. Q was cut off while a tablet was away, and a transaction then wrote in A and in the region itself. The tablet held its depot's batch back, "waiting for word of rows that have moved from scope 3 to scope 3".
 
