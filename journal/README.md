@@ -75,6 +75,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A depot gives a scope up](scopes-and-safety.md)
 - [Ageing by periods](ageing.md)
 - [Rows from before a rule, and retiring](earlier-rows-and-retiring.md)
+- [What grows with the years](years.md)
 - [Syncing with 0.6.0](syncing-with-0.6.md)
 - [A backlog that shows in steps](steps.md)
 - [The waits of one tablet's return](return.md)
@@ -144,6 +145,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [The simulation](simulation.md)
 - [Fault runs](fault-runs.md), and [those of 0.6.0](fault-runs-0.6.md)
 - [The promise checks](promise-checks.md), [those of 0.3.0](promise-checks-0.3.md) and [those of 0.6.0](promise-checks-0.6.md)
+- [An independent check of 0.7.0's changes to sync](sync-checks.md)
 - [A second reading of the tests that changed for 0.4.0](second-reading.md), and [for 0.6.0](second-reading-0.6.md)
 - [Which limits stand](limits-that-stand.md)
 - [What the bug pages had left](remainders.md), and [the evidence for the open bugs](open-reports.md)
@@ -159,3 +161,4 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [The main job at full size](full-size.md)
 - [Benchmark runs between 0.4.0 and 0.5.0](benchmark-runs-0.4.md)
 - [Where the main job's time goes](where-the-time-goes.md)
+- [What the tests found while segments came in](making-0.7.0-segments.md)
