@@ -7,12 +7,15 @@ use siding_disk::Result;
 use crate::moves::borders::MovedHeads;
 use crate::read::snapshot::Facts;
 use crate::rocks::engine::Writes;
+use crate::rocks::health::room_for;
 use crate::segments::rewrite::{BUSY_LAYERS, Pass, Passes, Step, pass_over};
 use crate::shared::CommitLock;
 use crate::store::Store;
 
 /// With so many layers, a change that would add one first does the rewriting itself.
 const LAYERS_MAX: usize = 2 * BUSY_LAYERS;
+/// On a tight disk, a change waits this long for another thread's step of rewriting.
+const STEP_PATIENCE: Duration = Duration::from_millis(200);
 
 /// What a call of [`Store::pack_rows`] came to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +40,9 @@ impl Store {
         let engine = &self.shared.engine;
         if engine.health.is_damaged() {
             return Ok(Packed::Nothing);
+        }
+        if self.rewrite_if_disk_is_tight()? {
+            return Ok(Packed::Step);
         }
         let is_merging = self.is_merging_backlogs();
         let last_layer_at = *engine.last_layer_at.lock();
@@ -94,15 +100,29 @@ impl Store {
         Ok(true)
     }
 
-    /// Bounds the number of layers, however fast they come. No turn or lock may be held.
+    /// Bounds the number of layers, and on a tight disk their bytes, however fast they come. No turn or lock may be held.
     pub(super) fn make_room_for_layer(&self) {
         let engine = &self.shared.engine;
+        _ = self.rewrite_if_disk_is_tight();
         while engine.layers().layers().len() >= LAYERS_MAX && !engine.health.is_damaged() {
             // More layers only slow reads, so a bad disk is left for the change itself to find.
             if !self.rewrite_if_due(true).unwrap_or(false) {
                 break;
             }
         }
+    }
+
+    /// A tight disk cannot wait for a lull: once overwritten rows have filled it, there is no room to rewrite them.
+    fn rewrite_if_disk_is_tight(&self) -> Result<bool> {
+        let engine = &self.shared.engine;
+        let may_rewrite = engine.layers().layers().len() > 1
+            && !engine.health.is_damaged()
+            && room_for(&engine.folder.rows()).is_tight();
+        // A purge can hold the passes for minutes.
+        if !may_rewrite || engine.passes.try_lock_for(STEP_PATIENCE).is_none() {
+            return Ok(false);
+        }
+        self.rewrite_if_due(false)
     }
 
     /// Takes a step of the pass that is due, and tells whether there was one.
