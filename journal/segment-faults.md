@@ -70,7 +70,14 @@ others passed without meeting what they were for. They now commit enough. The he
 
 **The build misled us once.** Copies of one incremental cache shared their files, and a build of the old store came out with the new one's code in it. The comparison above is from a clean cache.
 
+## A tight disk
+
+Rewriting waited for a lull, or for 64 layers. With as much free as the folder took, steady updates filled the disk first. A step of the rewrite then had no room, and the node refused large changes for good:
+`compaction_goes_on_when_a_running_node_outgrows_its_disk` failed in 4 runs of 4. Now, while less than twice the folder is free, nothing waits for a lull, and each large change first takes one step that is due.
+In 5 runs of 5 no update failed, and about 20 MB stayed free.
+
 ## What is left
 
+- If something else fills the disk until not even one segment fits, no rewrite can free room. Somebody must free that much.
 - A snapshot keeps whole segments, where RocksDB kept only the overwritten rows. A rewrite is due once a quarter has changed, so transactions that stay open through several rewrites can each keep a copy of the rows.
 - Without its list, a salvage calls every local table that has rows possibly incomplete.
