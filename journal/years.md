@@ -31,7 +31,7 @@ A count of one tablet's keys in weeks 95 and 207 showed where its disk goes, bef
 
 None of these was changed. The traffic's growth is not in control messages, and was not traced.
 
-A second run had the changes, one restart a week, and 40,000 rows on each tablet before the first rule. It was stopped after 80 weeks, with every cell right. A tablet's rows fell to 7,000. Its first copy stayed at 2.5 MB,
+A second run had the changes, one restart a week, and 40,000 rows on each tablet before the first rule. It was stopped after 125 weeks, with every cell right. A tablet's rows fell to 7,000. Its first copy stayed at 2.5 MB,
 since 13 of the 14 rules were on tables of under 20,000 rows, whose rows are moved.
 
 ## What was changed
