@@ -88,6 +88,12 @@ fn cuts_that_expire_in_a_burst_leave_their_cells_until_it_ends() {
     store.enrol(FleetId([1; 32]), ScopeSet::Everything).unwrap();
     store.keep_cuts().unwrap();
     let (engine, table) = (&store.shared.engine, TableId::FIRST_USER);
+    // Cuts keep only the end of what comes into an empty store, which they take for a first copy.
+    let mut first = store.draft(&store.snapshot());
+    let key = RowKey::new(table, store.new_row_id(table, ScopeId::GLOBAL));
+    let cells = [(ColumnId::FIRST_USER, [0; 8])];
+    first.insert(key, Location::GLOBAL, cells).unwrap();
+    store.commit(first).unwrap();
     engine.set_pace(Pace::Deferred { files: 100 });
     let rows = Vec::from_iter(
         (0..ROWS).map(|_| RowKey::new(table, store.new_row_id(table, ScopeId::GLOBAL))),
