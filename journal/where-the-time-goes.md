@@ -3,7 +3,7 @@
 **Question.** With 75 tablets of half a core each and a depot of 40M rows, what does the slowest tablet wait for: its link, its own CPU, its disk or the depot?
 One machine cannot say. The tablets' shares come to 38 cores and the depot needs 8. Eleven machines of 8 cores are the fewest that give the depot its own and each region's crew one.
 
-**Answer.** For its own CPU. Rows in [segments](segments.md) and [less work for each row](merge-flat.md) about halved that, and it must halve again.
+**Answer.** For its own CPU. Rows in [segments](segments.md) and [less work for each row](merge-flat.md) took about a third off that, and it must still halve, or more on a slow machine.
 
 ## The limit
 
@@ -48,9 +48,24 @@ All but the first run had a profiler on one to three tablets. The folders of the
 **Why the last were last.** In four runs, more work: a crew of eight is owed a sixth more than a crew of seven, and a row cost the last tablet what it cost the median one.
 In the fifth both were owed the same, and the last spent 38% more CPU on it. We take that for a machine that was slower just then, since the depot's rows cost 28% more in the same run. The test of CPU just afterwards did not show it.
 
+## Against 0.5.0
+
+A twelfth machine held the other release's depot, since no disk there has room for two. Each release set its own folders up, with seed 302, and tablets were pinned. This is the first pair, and the new run's rows had not yet been checked.
+
+| | 0.5.0 | caf5ed89 |
+| --- | --- | --- |
+| Shows all, s | 100, 119, **122** | 83, 97, **110** |
+| The median tablet's µs a row; the last one's | 28; 29 | 19; 30 |
+| The worst tablet's, until quiet | 56 | 40 |
+| The depot shows all, s | 83 | 69 |
+| Its µs a row; until quiet | 31; 47 | 28; 31 |
+| A tablet's small commits: p99; the slowest, ms | 106; 141 | 116; **226** |
+
+So the median tablet gains 30% for each row, and the slowest only a tenth in time. It was owed less than the median one, and spent half as much again on each row. We have not shown that its machine was the cause.
+
 ## What a tablet computes
 
-In the last run, of the CPU until its rows were visible:
+In the last run of the first table, of the CPU until its rows were visible:
 
 | | % |
 | --- | --- |
