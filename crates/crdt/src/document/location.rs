@@ -35,7 +35,13 @@ impl Location {
     /// The value of a location that was written, not dragged.
     #[inline]
     pub fn encode(self) -> CellValue {
-        self.encode_ranked(&[])
+        let (mut bytes, mut length) = ([0; 32], 0);
+        if let Some(parent) = self.parent {
+            bytes[..RowKey::LEN].copy_from_slice(&parent.to_bytes());
+            length = RowKey::LEN + 1;
+        }
+        bytes[length..length + 8].copy_from_slice(&self.scope.0.to_be_bytes());
+        CellValue::from_buf_and_len(bytes, length + 8)
     }
 
     pub fn decode(value: &[u8]) -> Option<Self> {

@@ -10,6 +10,29 @@ pub(super) fn write(number: i64, out: &mut Vec<u8>) {
     out.push(rest as u8);
 }
 
+/// What [`write`] appends, as a little-endian number and its length. It takes no branch.
+#[inline]
+pub(super) fn packed(number: i64) -> (u128, usize) {
+    /// For each length in bits: that in bytes, and the top bits of all those but the last.
+    const SHAPES: [(u128, usize); 64] = {
+        let (mut shapes, mut bits) = ([(0, 0); 64], 0);
+        while bits < 64 {
+            let marks = u128::from_le_bytes([0x80; 16]) & ((1 << (bits / 7 * 8)) - 1);
+            shapes[bits] = (marks, bits / 7 + 1);
+            bits += 1;
+        }
+        shapes
+    };
+    let folded = (number << 1 ^ number >> 63) as u64;
+    let (marks, length) = SHAPES[(folded | 1).ilog2() as usize];
+    // The lower 56 bits move apart in halves, quarters and eighths.
+    let low = folded & 0x0fff_ffff | (folded & 0x00ff_ffff_f000_0000) << 4;
+    let low = low & 0x0000_3fff_0000_3fff | (low & 0x0fff_c000_0fff_c000) << 2;
+    let low = low & 0x007f_007f_007f_007f | (low & 0x3f80_3f80_3f80_3f80) << 1;
+    let high = folded >> 56 & 0x7f | folded >> 63 << 8;
+    (u128::from(high) << 64 | u128::from(low) | marks, length)
+}
+
 /// Reads a number and moves past it. Only the form that [`write`] gives is accepted, so each number has one.
 #[inline]
 pub(super) fn read(input: &mut &[u8]) -> Option<i64> {

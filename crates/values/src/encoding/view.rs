@@ -33,6 +33,13 @@ impl<'a> View<'a> {
         }
     }
 
+    /// The cell of an [integer](Self::Integer) at the front of an array, and its length. That is quicker than writing it.
+    #[inline]
+    pub fn integer_cell(tag: u8, number: i64) -> ([u8; 16], usize) {
+        let (bytes, length) = varint::packed(number);
+        ((bytes << 8 | u128::from(tag)).to_le_bytes(), length + 1)
+    }
+
     /// Appends the cell that this is a view of.
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
@@ -47,6 +54,21 @@ impl<'a> View<'a> {
                 out.push(tag);
                 out.extend_from_slice(payload);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_integer_of_any_length_has_the_same_cell_either_way() {
+        let patterns = [i64::MIN, i64::MAX, 0x5a3c_96e1_d2b4_870f, -0x5a3c_96e1_d2b4_870f];
+        for number in (0..64).flat_map(|shift| patterns.map(|it| it >> shift)) {
+            let (mut written, (cell, length)) = (Vec::new(), View::integer_cell(tag::INT, number));
+            View::Integer(tag::INT, number).write(&mut written);
+            assert_eq!(cell[..length], written);
         }
     }
 }

@@ -11,7 +11,7 @@ use siding_store::{
 use siding_values::cell::{View, hash_of_key, write_conversion};
 
 use super::coder::Decoder;
-use super::flat::{self, Entry, Kind, Layout, Pools, SEAL_BYTES, Slot, Stamp, Transaction};
+use super::flat::{self, Entry, Kind, Layout, NOTE_BYTES, Pools, SEAL_BYTES, Slot, Stamp, Transaction};
 use super::items::Walk;
 use super::{FIRST_BYTE, MAX_ITEMS, MAX_VALUE_BYTES, NONSENSE, TOO_LARGE, earlier};
 use crate::error::{Error, Result};
@@ -42,7 +42,7 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
         row: RowId(0),
     };
 
-    walk.tables(coder, &[]).ok_or(NONSENSE)?;
+    let mut tables = walk.tables(coder, &[]).ok_or(NONSENSE)?;
     let (mut slots, mut assembler, mut items_left) = (Vec::new(), Assembler::default(), MAX_ITEMS);
     for _ in 0..walk.count(coder, MAX_ITEMS, 0).ok_or(NONSENSE)? {
         let ((scope, writer), transactions) = walk.lane(coder, no_lane).ok_or(NONSENSE)?;
@@ -55,9 +55,11 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
             for _ in 0..items {
                 slots.clear();
                 walk.pools.links.clear();
-                let entry = walk.item(coder, no_entry, &mut slots).ok_or(NONSENSE)?;
+                let Some(entry) = walk.item(coder, &mut tables, no_entry, &mut slots) else {
+                    return Err(NONSENSE);
+                };
                 let mut item = Item {
-                    key: RowKey::new(TableId(walk.table_id(entry.table)), entry.row),
+                    key: RowKey::new(TableId(tables[entry.table].id), entry.row),
                     scope,
                     place: Dot::new(writer, entry.position),
                     cells: Vec::with_capacity(slots.len()),
@@ -95,7 +97,6 @@ pub(super) fn decompress<'a>(reader: &mut ByteReader<'a>) -> Result<Cow<'a, [u8]
 /// Makes cells of slots.
 #[derive(Default)]
 struct Assembler {
-    buffer: Vec<u8>,
     value_bytes: usize,
 }
 
@@ -107,41 +108,49 @@ impl Assembler {
         slots: &[Slot],
         pools: &Pools,
     ) -> Result<()> {
+        let (scope, place) = (item.scope, item.place);
+        item.cells.extend(slots.iter().map(|slot| Cell {
+            scope,
+            column: ColumnId(slot.column),
+            version: newest,
+            place,
+            erased: slot.stamp.has(Stamp::IS_ERASED),
+            value: CellValue::new(),
+            seal: None,
+            edit: None,
+        }));
         let mut refers_to_others = false;
-        for slot in slots {
-            let version = match slot.stamp.has(Stamp::IS_OLDER) {
-                true => pools.versions[slot.older as usize],
-                false => newest,
-            };
-            let mut edit = None;
-            if let Some(kind) = slot.stamp.edit_kind() {
-                let author = match slot.stamp.has(Stamp::HAS_AUTHOR) {
-                    true => pools.authors[slot.author as usize],
-                    false => version.author,
-                };
-                let (first, last) = (slot.first, slot.last);
-                edit = Some(Edit {
-                    first,
-                    last,
-                    ..Edit::of_kind(kind, author).ok_or(NONSENSE)?
-                });
+        for (cell, slot) in item.cells.iter_mut().zip(slots) {
+            if slot.stamp.has_details() {
+                self.fill_details(cell, slot, pools)?;
             }
-            let seal = slot
-                .stamp
-                .has(Stamp::IS_SEALED)
-                .then(|| read_seal(pools.strings.get(slot.seal)));
-            self.spend(seal.as_ref().map_or(0, |_| SEAL_BYTES))?;
-            refers_to_others |= matches!(slot.form.layout(), Layout::Note | Layout::Digests);
-            item.cells.push(Cell {
-                scope: item.scope,
-                column: ColumnId(slot.column),
-                version,
-                place: item.place,
-                erased: slot.stamp.has(Stamp::IS_ERASED),
-                value: self.value(slot, item.scope, pools)?,
-                seal: seal.transpose()?,
-                edit,
-            });
+            let tag = slot.form.tag();
+            cell.value = match slot.form.layout() {
+                _ if slot.stamp.has(Stamp::IS_EMPTY) => continue,
+                Layout::Note | Layout::Digests => {
+                    refers_to_others = true;
+                    continue;
+                }
+                Layout::Home | Layout::Child => {
+                    let link = (slot.form.layout() == Layout::Child)
+                        .then(|| pools.links[slot.value as usize]);
+                    let parent = link.map(|link| RowKey::new(TableId(link.target), link.row));
+                    cell.value = Location { scope, parent }.encode();
+                    continue;
+                }
+                Layout::Tag => short_value([tag], 1),
+                Layout::Integer => {
+                    let (bytes, length) = View::integer_cell(tag, slot.value);
+                    short_value(bytes, length)
+                }
+                Layout::String | Layout::Uuid => tagged(tag, pools.strings.get(slot.value as u32)),
+            };
+            if let conversion @ Some(_) = slot.form.conversion() {
+                let mut front = Vec::new();
+                write_conversion(conversion, &mut front);
+                cell.value.insert_from_slice(0, &front);
+            }
+            self.spend(cell.value.len())?;
         }
         if refers_to_others {
             self.fill_references(&mut item.cells, slots, pools)?;
@@ -149,27 +158,32 @@ impl Assembler {
         Ok(())
     }
 
+    /// All that a cell says of its write, if that is not just its transaction's version.
     #[inline(always)]
-    fn value(&mut self, slot: &Slot, scope: ScopeId, pools: &Pools) -> Result<CellValue> {
-        let tag = slot.form.tag();
-        let view = match slot.form.layout() {
-            _ if slot.stamp.has(Stamp::IS_EMPTY) => return Ok(CellValue::new()),
-            Layout::Note | Layout::Digests => return Ok(CellValue::new()),
-            Layout::Home => return Ok(Location::of(scope).encode()),
-            Layout::Child => {
-                let link = pools.links[slot.value as usize];
-                let parent = Some(RowKey::new(TableId(link.target), link.row));
-                return Ok(Location { scope, parent }.encode());
-            }
-            Layout::Tag => View::Tag(tag),
-            Layout::Integer => View::Integer(tag, slot.value),
-            Layout::String | Layout::Uuid => View::Bytes(tag, pools.strings.get(slot.value as u32)),
-        };
-        self.buffer.clear();
-        write_conversion(slot.form.conversion(), &mut self.buffer);
-        view.write(&mut self.buffer);
-        self.spend(self.buffer.len())?;
-        Ok(CellValue::from_slice(&self.buffer))
+    fn fill_details(&mut self, cell: &mut Cell, slot: &Slot, pools: &Pools) -> Result<()> {
+        if slot.stamp.has(Stamp::IS_OLDER) {
+            cell.version = pools.versions[slot.older as usize];
+        }
+        if let Some(kind) = slot.stamp.edit_kind() {
+            let author = match slot.stamp.has(Stamp::HAS_AUTHOR) {
+                true => pools.authors[slot.author as usize],
+                false => cell.version.author,
+            };
+            let Some(edit) = Edit::of_kind(kind, author) else {
+                return Err(NONSENSE);
+            };
+            let (first, last) = (slot.first, slot.last);
+            cell.edit = Some(Edit {
+                first,
+                last,
+                ..edit
+            });
+        }
+        if slot.stamp.has(Stamp::IS_SEALED) {
+            self.spend(SEAL_BYTES)?;
+            cell.seal = Some(read_seal(pools.strings.get(slot.seal))?);
+        }
+        Ok(())
     }
 
     /// The values that follow from the item's other cells.
@@ -187,9 +201,11 @@ impl Assembler {
                         .get(cells.partition_point(|it| it.column.0 < link.target))
                         .ok_or(NONSENSE)?;
                     self.spend(key.value.len())?;
-                    let mut value = CellValue::from_slice(&link.row.0.to_be_bytes());
-                    value.extend_from_slice(&hash_of_key(&[&key.value]));
-                    value
+                    let mut note = [0; NOTE_BYTES];
+                    let (row, hash) = note.split_at_mut(size_of::<RowId>());
+                    row.copy_from_slice(&link.row.0.to_be_bytes());
+                    hash.copy_from_slice(&hash_of_key(&[&key.value]));
+                    short_value(note, NOTE_BYTES)
                 }
                 _ => continue,
             };
@@ -206,6 +222,27 @@ impl Assembler {
             Ok(())
         }
     }
+}
+
+/// The first `length` of `bytes`. It is made with copies of a fixed size, which are not calls.
+#[inline(always)]
+fn short_value<const N: usize>(bytes: [u8; N], length: usize) -> CellValue {
+    let mut buffer = [0; _];
+    buffer[..N].copy_from_slice(&bytes);
+    CellValue::from_buf_and_len(buffer, length)
+}
+
+/// The cell of a [`View::Bytes`].
+#[inline(always)]
+fn tagged(tag: u8, payload: &[u8]) -> CellValue {
+    let mut buffer = [tag; _];
+    if let Some(rest) = buffer.get_mut(1..=payload.len()) {
+        rest.copy_from_slice(payload);
+        return CellValue::from_buf_and_len(buffer, 1 + payload.len());
+    }
+    let mut bytes = Vec::with_capacity(1 + payload.len());
+    View::Bytes(tag, payload).write(&mut bytes);
+    CellValue::from_vec(bytes)
 }
 
 pub(super) fn read_signature(reader: &mut ByteReader) -> Result<Arc<CellSignature>> {

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::coder::{Coder, Encoder, Surveyor};
 use super::flat::{
-    self, Entry, Form, KINDS, Kind, Layout, Link, Pools, SEAL_BYTES, Slot, Stamp, Transaction,
+    self, Entry, Form, KINDS, Kind, Layout, Link, NOTE_BYTES, Pools, SEAL_BYTES, Slot, Stamp, Transaction,
     VALUE_COLUMNS,
 };
 use super::items::{NOTED, OWN, Outline, PARENT, Presence, RELATIONS, Walk};
@@ -28,8 +28,6 @@ const ZSTD_LEVEL: i32 = 6;
 /// Fewer bytes than this do not shrink by more than zstd's own header.
 const MIN_COMPRESSED_BYTES: usize = 64;
 const KEY_SAMPLE: usize = 96;
-/// An id and a hash.
-const NOTE_BYTES: usize = 20;
 
 /// Collects items in the order of their places.
 #[derive(Default)]
@@ -260,7 +258,7 @@ impl Builder {
         walk: &mut Walk,
         outlines: &[(u32, Vec<Outline>)],
     ) -> Option<()> {
-        walk.tables(coder, outlines)?;
+        let mut tables = walk.tables(coder, outlines)?;
         walk.count(coder, MAX_ITEMS, self.lanes.len())?;
         let (mut transactions, mut entries) = (self.transactions.iter(), self.entries.iter());
         let (mut cells, mut slots) = (self.cells.iter(), Vec::new());
@@ -271,7 +269,7 @@ impl Builder {
                 for (entry, count) in entries.by_ref().take(transaction.items) {
                     slots.clear();
                     slots.extend(cells.by_ref().take(*count));
-                    walk.item(coder, *entry, &mut slots)?;
+                    walk.item(coder, &mut tables, *entry, &mut slots)?;
                 }
             }
         }
@@ -376,7 +374,7 @@ impl Table {
 #[derive(Default)]
 struct Cells {
     all: Vec<(u32, Stamp, Form, i64)>,
-    /// The other numbers of those whose stamps are not plain.
+    /// The other numbers of those that have any.
     details: Vec<[u32; 5]>,
 }
 
@@ -384,7 +382,7 @@ impl Cells {
     fn push(&mut self, slot: &Slot) {
         self.all
             .push((slot.column, slot.stamp, slot.form, slot.value));
-        if slot.stamp != Stamp::default() {
+        if slot.stamp.has_details() {
             self.details
                 .push([slot.older, slot.author, slot.first, slot.last, slot.seal]);
         }
@@ -393,7 +391,8 @@ impl Cells {
     fn iter(&self) -> impl Iterator<Item = Slot> {
         let mut details = self.details.iter().copied();
         self.all.iter().map(move |&(column, stamp, form, value)| {
-            let own = (stamp != Stamp::default())
+            let own = stamp
+                .has_details()
                 .then(|| details.next())
                 .flatten();
             let [older, author, first, last, seal] = own.unwrap_or_default();

@@ -10,6 +10,8 @@ pub(super) const VALUE_COLUMNS: Range<u32> = ColumnId::FIRST_USER.0..1 << 28;
 
 /// A signer and a signature.
 pub(super) const SEAL_BYTES: usize = 32 + 64;
+/// A row's id and a hash.
+pub(super) const NOTE_BYTES: usize = 20;
 
 /// Inserts, updates and deletes have little in common.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -136,6 +138,12 @@ impl Stamp {
         self.0 & flag != 0
     }
 
+    /// Whether its slot has any number besides its value.
+    #[inline]
+    pub(super) fn has_details(self) -> bool {
+        self.has(!(Self::IS_ERASED | Self::HAS_MORE | Self::IS_EMPTY))
+    }
+
     #[inline]
     pub(super) fn edit_kind(self) -> Option<u32> {
         (self.0 >> Self::FLAG_BITS).checked_sub(1)
@@ -176,8 +184,16 @@ impl Form {
 
     #[inline]
     pub(super) fn layout(self) -> Layout {
-        use Layout::*;
-        [Tag, Integer, String, Uuid, Home, Child, Note, Digests][self.0 as usize & 7]
+        match self.0 & 7 {
+            0 => Layout::Tag,
+            1 => Layout::Integer,
+            2 => Layout::String,
+            3 => Layout::Uuid,
+            4 => Layout::Home,
+            5 => Layout::Child,
+            6 => Layout::Note,
+            _ => Layout::Digests,
+        }
     }
 
     #[inline]

@@ -9,16 +9,18 @@
 //!
 //! Rows come before values, since a foreign key follows from the row that it leads to.
 
+use std::hint::select_unpredictable;
+
 use siding_store::{ScopeId, WriterId};
 use siding_values::cell::is_time;
 
-use super::coder::{Coder, Odds, bit_length};
+use super::coder::{Coder, Odds};
 use super::flat::{
     Entry, Form, KINDS, Kind, Layout, Link, Pools, SEAL_BYTES, Slot, Stamp, Transaction,
     VALUE_COLUMNS,
 };
 use super::keys::KeyOdds;
-use super::models::{Loose, Ranked, Spread, Usual};
+use super::models::{Loose, Ranked, Spread, Usual, first_turn_to};
 use super::numbers::{NumberColumn, Numbers, Sort};
 use super::rows::{Row, Rows, Use};
 use super::stamps::{Earlier, Stamps};
@@ -72,8 +74,8 @@ struct Candidate {
     is_present: Option<[Odds; 4]>,
 }
 
-struct Table {
-    id: u32,
+pub(super) struct Table {
+    pub id: u32,
     target: usize,
     columns: Vec<Column>,
     candidates: [Vec<Candidate>; KINDS],
@@ -86,7 +88,6 @@ pub(super) struct Walk {
     pub pools: Pools,
     pub numbers: Numbers,
     pub texts: Texts,
-    tables: Vec<Table>,
     rows: Rows,
     keys: KeyOdds,
     stamps: Stamps,
@@ -124,7 +125,6 @@ impl Walk {
             pools,
             numbers: Numbers::new(),
             texts: Texts::new(),
-            tables: Vec::new(),
             rows: Rows::new(),
             keys: KeyOdds::new(),
             stamps: Stamps::new(),
@@ -164,7 +164,8 @@ impl Walk {
         &mut self,
         coder: &mut impl Coder,
         given: &[(u32, Vec<Outline>)],
-    ) -> Option<()> {
+    ) -> Option<Vec<Table>> {
+        let mut tables = Vec::new();
         let (mut table_ids, mut column_ids) = (Loose::default(), Loose::default());
         let mut presence = [[[Odds::UNKNOWN; 4]; 3 * KINDS]; 2];
         let (mut next_table, mut columns_left) = (0, MAX_COLUMNS);
@@ -210,9 +211,13 @@ impl Walk {
                     ..Column::default()
                 });
             }
-            self.tables.push(table);
+            tables.push(table);
         }
-        let odds = TableOdds {
+        let closed = TableOdds {
+            by_last: [Odds::NEVER; 4],
+            by_rest: [[Odds::NEVER; 4]; 4],
+        };
+        let open = TableOdds {
             by_last: [
                 Odds::of(50, 1),
                 Odds::of(50, 1),
@@ -221,12 +226,12 @@ impl Walk {
             ],
             by_rest: [[Odds::UNKNOWN; 4]; 4],
         };
-        self.table_odds = vec![odds; self.tables.len().next_power_of_two()];
-        Some(())
-    }
-
-    pub(super) fn table_id(&self, number: usize) -> u32 {
-        self.tables[number].id
+        let leaves = tables.len().next_power_of_two();
+        self.table_odds = vec![closed; leaves];
+        for number in 1..tables.len() {
+            self.table_odds[first_turn_to(leaves | number)] = open;
+        }
+        Some(tables)
     }
 
     /// A lane, and how many transactions it has.
@@ -266,6 +271,7 @@ impl Walk {
     pub(super) fn item<C: Coder>(
         &mut self,
         coder: &mut C,
+        tables: &mut [Table],
         given: Entry,
         slots: &mut Vec<Slot>,
     ) -> Option<Entry> {
@@ -274,20 +280,21 @@ impl Walk {
             .gaps
             .code(coder, given.position.wrapping_sub(next) as i64);
         self.position = next.wrapping_add_signed(gap);
-        let table = self.code_table(coder, given.table);
-        let kind = self.code_kind(coder, table, given.kind);
+        let number = self.code_table(coder, given.table);
+        let table = &mut tables[number];
+        let kind = self.code_kind(coder, (number, table), given.kind);
         let used = if kind == Kind::Insert {
             Use::Inserted
         } else {
             Use::Changed
         };
-        let target = self.tables[table].target;
+        let target = table.target;
         let row = self
             .rows
             .code(coder, &mut self.numbers, (target, used), given.row);
         let entry = Entry {
             position: self.position,
-            table,
+            table: number,
             kind,
             row: self.rows.id(row),
         };
@@ -298,12 +305,11 @@ impl Walk {
             parent: None,
             notes: Default::default(),
         };
-        self.code_cells(coder, entry, slots, &mut named)?;
-        for slot in slots
-            .iter_mut()
-            .filter(|slot| !slot.stamp.has(Stamp::IS_EMPTY))
-        {
-            self.code_value(coder, table, slot, &named)?;
+        self.code_cells(coder, (table, kind), slots, &mut named)?;
+        // An empty cell has the form of a mere tag.
+        for slot in slots.iter_mut() {
+            let column = &mut table.columns[slot.index as usize];
+            self.code_value(coder, column, slot, &named)?;
         }
         (!slots.is_empty()).then_some(entry)
     }
@@ -313,37 +319,34 @@ impl Walk {
         if C::SURVEYS {
             return given;
         }
-        let rest = [0, 0, 1, 2, 2, 2]
-            .get(self.items_to_come)
-            .copied()
-            .unwrap_or(3);
-        let (greatest, mut node, mut number) = (self.tables.len() - 1, 1, 0);
-        let mut last = self.last.map(|it| it.table);
-        for shift in (0..bit_length(greatest as u64)).rev() {
-            let bit = 1 << shift;
-            let context = match last {
-                Some(last) => 2 + usize::from(last & bit != 0),
-                None => usize::from(self.last.is_some()),
-            };
+        let rest = [0, 0, 1, 2, 2, 2, 3][self.items_to_come.min(6)] % 4;
+        let leaves = self.table_odds.len();
+        // A node is 1 followed by the turns that lead to it. So the last table's path has the nodes that its leaf begins with.
+        let last_leaf = self.last.map_or(0, |it| leaves | it.table);
+        let off_path = usize::from(self.last.is_some());
+        let mut node = 1;
+        for shift in (0..leaves.trailing_zeros()).rev() {
+            let last_turn = last_leaf.wrapping_shr(shift);
+            let context = select_unpredictable(last_turn >> 1 == node, 2 | last_turn & 1, off_path);
             let odds = &mut self.table_odds[node];
-            let (own, wider) = (&mut odds.by_rest[context][rest], &mut odds.by_last[context]);
-            let yes = number | bit <= greatest && coder.leaning_flag(own, wider, given & bit != 0);
-            last = last.filter(|last| (last & bit != 0) == yes);
-            (node, number) = (
-                node << 1 | usize::from(yes),
-                number | usize::from(yes) << shift,
-            );
+            let (own, wider) = (&mut odds.by_rest[rest][context], &mut odds.by_last[context]);
+            let yes = coder.leaning_bit(own, wider, given.wrapping_shr(shift) & 1 == 1);
+            node = node << 1 | usize::from(yes);
         }
-        number
+        node ^ leaves
     }
 
     #[inline(always)]
-    fn code_kind(&mut self, coder: &mut impl Coder, table: usize, given: Kind) -> Kind {
+    fn code_kind(
+        &mut self,
+        coder: &mut impl Coder,
+        (number, table): (usize, &mut Table),
+        given: Kind,
+    ) -> Kind {
         let context = self
             .last
-            .filter(|it| it.table == table)
+            .filter(|it| it.table == number)
             .map_or(KINDS, |it| it.kind as usize);
-        let table = &mut self.tables[table];
         let (own, wider) = (&mut table.kinds[context], &mut self.kinds[context]);
         let has = table.candidates.each_ref().map(|it| !it.is_empty());
         if has[0]
@@ -365,38 +368,41 @@ impl Walk {
     fn code_cells<C: Coder>(
         &mut self,
         coder: &mut C,
-        entry: Entry,
+        (table, kind): (&mut Table, Kind),
         slots: &mut Vec<Slot>,
         named: &mut Named,
     ) -> Option<()> {
-        let (kind, mut earlier) = (entry.kind as usize, Earlier::default());
+        let (kind, mut earlier) = (kind as usize, Earlier::default());
         let (mut next, mut present) = (0, 0);
-        let count = self.tables[entry.table].candidates[kind].len();
-        self.slots_left = self.slots_left.checked_sub(count)?;
-        for candidate in 0..count {
-            let candidate = &mut self.tables[entry.table].candidates[kind][candidate];
+        let candidates = &mut table.candidates[kind];
+        self.slots_left = self.slots_left.checked_sub(candidates.len())?;
+        for candidate in candidates {
             let is_given = !C::READS && slots.get(next).is_some_and(|it| it.column == candidate.id);
             if let Some(odds) = &mut candidate.is_present {
                 if !coder.leaning_flag(
-                    &mut odds[present],
-                    &mut self.is_present[kind][present],
+                    &mut odds[present % 4],
+                    &mut self.is_present[kind][present % 4],
                     is_given,
                 ) {
                     continue;
                 }
                 present += usize::from(present < 3 && VALUE_COLUMNS.contains(&candidate.id));
             }
-            let (column, index, mut context) = (candidate.id, candidate.index, kind);
+            let (index, mut context) = (candidate.index, kind);
+            let column = &mut table.columns[index as usize];
             loop {
                 if C::READS {
                     slots.push(Slot {
-                        column,
+                        column: candidate.id,
                         ..Slot::default()
                     });
                 }
                 let slot = slots.get_mut(next).filter(|_| next < MAX_ITEM_CELLS)?;
                 (slot.index, next) = (index, next + 1);
-                self.code_cell(coder, (entry.table, context), &mut earlier, slot, named);
+                self.code_cell(coder, (column, context), &mut earlier, slot);
+                if matches!(slot.form.layout(), Layout::Child | Layout::Note) {
+                    self.code_link(coder, (table.id, column), slot, named);
+                }
                 if !slot.stamp.has(Stamp::HAS_MORE) {
                     break;
                 }
@@ -410,25 +416,23 @@ impl Walk {
     fn code_cell<C: Coder>(
         &mut self,
         coder: &mut C,
-        (table, context): (usize, usize),
+        (column, context): (&mut Column, usize),
         earlier: &mut Earlier,
         slot: &mut Slot,
-        named: &mut Named,
     ) {
-        let (column, loose) = (
-            &mut self.tables[table].columns[slot.index as usize],
-            &mut self.loose,
-        );
+        let loose = &mut self.loose;
         let Slot { stamp, form, .. } = *slot;
         slot.stamp = column.stamps[context].code(coder, stamp, |coder| {
             self.known_stamps[context].code(coder, stamp, |coder| {
                 Stamp(loose.code(coder, stamp.0.into()) as u32)
             })
         });
-        self.stamps
-            .code(coder, (&mut self.numbers, &mut self.pools), earlier, slot);
-        if slot.stamp.has(Stamp::IS_SEALED) {
-            slot.seal = code_seal(coder, &mut self.pools, &mut self.signers, slot.seal);
+        if slot.stamp.has_details() {
+            self.stamps
+                .code(coder, (&mut self.numbers, &mut self.pools), earlier, slot);
+            if slot.stamp.has(Stamp::IS_SEALED) {
+                slot.seal = code_seal(coder, &mut self.pools, &mut self.signers, slot.seal);
+            }
         }
         if slot.stamp.has(Stamp::IS_EMPTY) {
             return;
@@ -445,11 +449,18 @@ impl Walk {
                     .code(coder, form, |coder| Form(loose.code(coder, form.0)))
             })
         });
-        let is_note = match slot.form.layout() {
-            Layout::Child => false,
-            Layout::Note => true,
-            _ => return,
-        };
+    }
+
+    /// The row that a child's location or a note names.
+    #[inline(never)]
+    fn code_link<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (table, column): (u32, &mut Column),
+        slot: &mut Slot,
+        named: &mut Named,
+    ) {
+        let is_note = slot.form.layout() == Layout::Note;
         let given = match C::READS {
             true => Link {
                 target: 0,
@@ -457,15 +468,12 @@ impl Walk {
             },
             false => self.pools.links[slot.value as usize],
         };
-        let table = &mut self.tables[table];
-        let mut targets = table.columns[slot.index as usize].targets;
-        let id = targets.code(coder, given.target, |coder| {
+        let id = column.targets.code(coder, given.target, |coder| {
             coder.bits(32, given.target.into()) as u32
         });
-        table.columns[slot.index as usize].targets = targets;
         // A note does not say which table its row is in.
         let name = if is_note {
-            1 << 63 | u64::from(table.id) << 31 ^ u64::from(id)
+            1 << 63 | u64::from(table) << 31 ^ u64::from(id)
         } else {
             id.into()
         };
@@ -491,14 +499,11 @@ impl Walk {
     fn code_value<C: Coder>(
         &mut self,
         coder: &mut C,
-        table: usize,
+        column: &mut Column,
         slot: &mut Slot,
         named: &Named,
     ) -> Option<()> {
-        let (column, layout) = (
-            &mut self.tables[table].columns[slot.index as usize],
-            slot.form.layout(),
-        );
+        let layout = slot.form.layout();
         if layout == Layout::String {
             let way = column.outline.way;
             let strings = column

@@ -1,6 +1,7 @@
 //! What can be learned about one series of choices.
 
 use std::hash::Hash;
+use std::hint::select_unpredictable;
 
 use foldhash::HashMap;
 
@@ -63,28 +64,34 @@ impl Spread {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn code<C: Coder>(&mut self, coder: &mut C, given: i64) -> i64 {
         if C::SURVEYS {
             return given;
         }
-        if coder.flag(&mut self.is_zero, given == 0) {
-            return 0;
+        match coder.flag(&mut self.is_zero, given == 0) {
+            true => 0,
+            false => self.code_other(coder, given),
         }
+    }
+
+    #[inline(never)]
+    fn code_other(&mut self, coder: &mut impl Coder, given: i64) -> i64 {
         let size = given.unsigned_abs();
         let length = self.code_length(coder, bit_length(size));
-        let odds =
-            &mut self.by_length[(length + 5).saturating_sub(self.usual_length).min(9) as usize];
-        let is_negative = coder.flag(&mut odds[0], given < 0);
-        let learned = (length - 1).min(2);
-        let noisy = length - 1 - learned;
-        let top = coder.tree(odds, learned, size >> noisy) | 1 << learned;
-        let size = (top << noisy | coder.bits(noisy, size)) as i64;
-        if is_negative {
-            size.wrapping_neg()
-        } else {
-            size
-        }
+        let near = length.wrapping_add(5).saturating_sub(self.usual_length);
+        let odds = &mut self.by_length[near.min(9) as usize];
+        let is_negative = coder.bit(&mut odds[0], given < 0);
+        let size = match length {
+            ..=1 => 1,
+            2 => 2 | coder.tree(odds, 1, size),
+            _ => {
+                let noisy = (length - 3) % 64;
+                let top = 4 | coder.tree(odds, 2, size >> noisy);
+                top << noisy | coder.bits(noisy, size)
+            }
+        } as i64;
+        select_unpredictable(is_negative, size.wrapping_neg(), size)
     }
 
     #[inline(always)]
@@ -115,7 +122,8 @@ pub(super) struct Ranked<T> {
     /// Only a writer keeps these.
     ranks: HashMap<T, u32>,
     is_new: Odds,
-    /// A tree of the ranks' lengths, and for each length one of the next two bits.
+    /// A tree of the ranks' lengths, and for each length one of the next two bits. A turn is [closed](Odds::NEVER) until some
+    /// rank takes it.
     lengths: [Odds; 16],
     leads: [[Odds; 4]; 16],
 }
@@ -127,8 +135,8 @@ impl<T> Default for Ranked<T> {
             ahead: Vec::new(),
             ranks: HashMap::default(),
             is_new: Odds::UNKNOWN,
-            lengths: [Odds::of(50, 1); 16],
-            leads: [[Odds::of(46, 8); 4]; 16],
+            lengths: [Odds::NEVER; 16],
+            leads: [[Odds::NEVER; 4]; 16],
         }
     }
 }
@@ -137,7 +145,7 @@ impl<T: Copy + Eq + Hash> Ranked<T> {
     const ENTRIES_MAX: usize = (1 << 16) - 1;
 
     /// `None` for a new value, which the caller spells out and [adds](Self::add).
-    #[inline]
+    #[inline(always)]
     pub(super) fn find<C: Coder>(&mut self, coder: &mut C, given: T) -> Option<T> {
         if self.entries.is_empty() {
             return None;
@@ -151,21 +159,27 @@ impl<T: Copy + Eq + Hash> Ranked<T> {
         if C::SURVEYS {
             return Some(given);
         }
-        let rank = self.code_rank(coder, known.unwrap_or(0)) as usize;
+        Some(self.code_known(coder, known.unwrap_or(0)))
+    }
+
+    #[inline(never)]
+    fn code_known<C: Coder>(&mut self, coder: &mut C, given: u32) -> T {
+        let rank = self.code_rank(coder, given) as usize;
         let (value, count) = self.entries[rank];
         if self.ahead.len() == count as usize {
             self.ahead.push(0);
         }
         // It changes places with the first of those that have come as often.
-        let first = self.ahead[count as usize];
-        self.ahead[count as usize] += 1;
-        self.entries.swap(rank, first as usize);
-        self.entries[first as usize].1 += 1;
+        let ahead = &mut self.ahead[count as usize];
+        let first = std::mem::replace(ahead, ahead.wrapping_add(1));
+        let entries = &mut self.entries[..];
+        entries[rank].0 = entries[first as usize].0;
+        entries[first as usize] = (value, count.wrapping_add(1));
         if !C::READS && rank != first as usize {
             self.ranks.insert(value, first);
             self.ranks.insert(self.entries[rank].0, rank as u32);
         }
-        Some(value)
+        value
     }
 
     #[inline]
@@ -175,8 +189,23 @@ impl<T: Copy + Eq + Hash> Ranked<T> {
                 self.ranks.insert(value, self.entries.len() as u32);
             }
             self.entries.push((value, 0));
+            self.open_turn(self.entries.len());
         }
         value
+    }
+
+    /// Opens the turn that `last`, which counts from 1, is the first to take.
+    #[inline]
+    fn open_turn(&mut self, last: usize) {
+        let length = last.ilog2();
+        if last.trailing_zeros() + 2 < length {
+            return;
+        }
+        match last << 2 >> length {
+            4 if length == 0 => {}
+            4 => self.lengths[first_turn_to(16 | length as usize)] = Odds::of(50, 1),
+            leaf => self.leads[length as usize][first_turn_to(leaf)] = Odds::of(46, 8),
+        }
     }
 
     /// Both of those in one.
@@ -195,47 +224,28 @@ impl<T: Copy + Eq + Hash> Ranked<T> {
 
     #[inline(always)]
     fn code_rank(&mut self, coder: &mut impl Coder, given: u32) -> u32 {
-        let (last, given) = (self.entries.len() as u32, given + 1);
-        let length = bounded_tree(coder, &mut self.lengths, 4, last.ilog2(), given.ilog2());
-        let learned = length.min(2);
-        let noisy = length - learned;
-        let room = (last - (1 << length)).min((1 << length) - 1);
-        let lead = (given >> noisy) & ((1 << learned) - 1);
-        let lead = bounded_tree(
-            coder,
-            &mut self.leads[length as usize],
-            learned,
-            room >> noisy,
-            lead,
-        );
-        let mask = (1 << noisy) - 1;
-        let rest = coder.up_to(
-            (room - (lead << noisy)).min(mask).into(),
-            (given & mask).into(),
-        );
-        (1 << length | lead << noisy | rest as u32) - 1
+        let (last, given) = (self.entries.len() as u64, u64::from(given) + 1);
+        let length = given.ilog2().into();
+        // Most series have few values, and need not pass the closed turns.
+        let length = match last {
+            1 => return 0,
+            ..16 => coder.branch_of_tree(&mut self.lengths, 4, 2, length),
+            _ => coder.tree(&mut self.lengths, 4, length),
+        };
+        let lead = coder.tree(&mut self.leads[length as usize], 2, given << 2 >> length);
+        let least = (4 | lead) << length >> 2;
+        let rest = match length.checked_sub(3) {
+            None => 0,
+            Some(noisy) if least + (2 << noisy) - 1 <= last => coder.bits(noisy as u32 + 1, given),
+            Some(_) => coder.up_to(last - least, given.wrapping_sub(least)),
+        };
+        (least | rest) as u32 - 1
     }
 }
 
-/// Like [`Coder::tree`], for a number that is at most `greatest`.
-#[inline(always)]
-fn bounded_tree(
-    coder: &mut impl Coder,
-    odds: &mut [Odds],
-    depth: u32,
-    greatest: u32,
-    given: u32,
-) -> u32 {
-    let (mut node, mut number) = (1, 0);
-    for shift in (0..depth).rev() {
-        let bit = 1 << shift;
-        let yes = number | bit <= greatest && coder.flag(&mut odds[node], given & bit != 0);
-        (node, number) = (
-            node << 1 | usize::from(yes),
-            number | u32::from(yes) << shift,
-        );
-    }
-    number
+/// The node of a tree at which `leaf` turns right, and no lesser leaf does. A leaf is 1 followed by its turns, not all to the left.
+pub(super) fn first_turn_to(leaf: usize) -> usize {
+    leaf >> (leaf.trailing_zeros() + 1)
 }
 
 /// The first few values of a series that nearly always has only one or two.
@@ -257,16 +267,14 @@ impl<T: Copy + Default> Default for Usual<T> {
 }
 
 impl<T: Copy + Eq> Usual<T> {
-    #[inline(always)]
     pub(super) fn find(&mut self, coder: &mut impl Coder, given: T) -> Option<T> {
-        for (value, odds) in self
-            .values
-            .iter()
-            .zip(&mut self.is_it)
-            .take(self.count.into())
-        {
-            if coder.flag(odds, *value == given) {
-                return Some(*value);
+        self.find_from(0, coder, given)
+    }
+
+    fn find_from(&mut self, first: usize, coder: &mut impl Coder, given: T) -> Option<T> {
+        for index in first..self.count.into() {
+            if coder.flag(&mut self.is_it[index], self.values[index] == given) {
+                return Some(self.values[index]);
             }
         }
         None
@@ -279,14 +287,23 @@ impl<T: Copy + Eq> Usual<T> {
         given: T,
         spell: impl FnOnce(&mut C) -> T,
     ) -> T {
-        match self.find(coder, given) {
-            Some(value) => value,
-            None => self.add(coder, spell),
+        match self.count > 0 && coder.flag(&mut self.is_it[0], self.values[0] == given) {
+            true => self.values[0],
+            false => self.code_other(coder, given, spell),
         }
     }
 
     #[cold]
-    fn add<C>(&mut self, coder: &mut C, spell: impl FnOnce(&mut C) -> T) -> T {
+    #[inline(never)]
+    fn code_other<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        given: T,
+        spell: impl FnOnce(&mut C) -> T,
+    ) -> T {
+        if let Some(value) = self.find_from(1, coder, given) {
+            return value;
+        }
         let value = spell(coder);
         self.values[usize::from(self.count).min(2)] = value;
         self.count = (self.count + 1).min(3);

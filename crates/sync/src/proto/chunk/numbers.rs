@@ -18,6 +18,9 @@ const COLUMNS_MAX: usize = 1 << 14;
 const SAMPLE: usize = 256;
 const BIN_DEPTH_MAX: u32 = 6;
 
+/// The tree that picks a bin.
+type Bins = [Odds; 1 << BIN_DEPTH_MAX];
+
 /// What a number is sent as its distance from.
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Base {
@@ -112,7 +115,7 @@ pub(super) struct Numbers {
     surveys: Vec<Survey>,
     plan_odds: PlanOdds,
     spreads: Vec<Spread>,
-    bins: Vec<Odds>,
+    bins: Vec<Bins>,
     /// Columns that follow the clock alike share two spreads: for a transaction's first time, and for its others.
     clock_spreads: HashMap<(i64, u32), usize>,
     clock: Option<i64>,
@@ -204,7 +207,7 @@ impl Numbers {
     #[inline(always)]
     fn code_new<C: Coder>(&mut self, coder: &mut C, index: usize, given: i64) -> i64 {
         let column = &mut self.columns[index];
-        let (plan, mut model) = (column.plan, column.model);
+        let (plan, mut model) = (&column.plan, column.model);
         let base = match plan.base {
             Base::Zero => Some(plan.remainder),
             Base::Last => column.last,
@@ -229,7 +232,7 @@ impl Numbers {
                 origin.wrapping_add(match plan.span {
                     Some(span) => code_in_bins(
                         coder,
-                        &mut self.bins[model..],
+                        &mut self.bins[model],
                         plan.depth,
                         span,
                         distance as u64,
@@ -292,9 +295,8 @@ impl Numbers {
             let shared = self.clock_spreads.entry((plan.step, plan.depth));
             *shared.or_insert_with(|| add_spreads(2))
         } else if plan.span.is_some() {
-            let start = self.bins.len();
-            self.bins.resize(start + (1 << plan.depth), Odds::of(50, 3));
-            start
+            self.bins.push([Odds::of(50, 3); _]);
+            self.bins.len() - 1
         } else {
             add_spreads(1)
         };
@@ -312,7 +314,7 @@ impl Numbers {
 #[inline(always)]
 fn code_in_bins<C: Coder>(
     coder: &mut C,
-    odds: &mut [Odds],
+    odds: &mut Bins,
     depth: u32,
     span: u64,
     given: u64,
@@ -320,13 +322,12 @@ fn code_in_bins<C: Coder>(
     if depth == 0 {
         return coder.up_to(span, given);
     }
-    let width = (span >> depth) + 1;
-    let start = coder.tree(odds, depth, if C::READS { 0 } else { given / width }) * width;
-    start
-        + coder.up_to(
-            span.saturating_sub(start).min(width - 1),
-            given.wrapping_sub(start),
-        )
+    let greatest = span.wrapping_shr(depth);
+    let width = greatest.wrapping_add(1);
+    let bin = coder.tree(odds, depth, if C::READS { 0 } else { given / width });
+    let start = bin.wrapping_mul(width);
+    let greatest = span.saturating_sub(start).min(greatest);
+    start.wrapping_add(coder.up_to(greatest, given.wrapping_sub(start)))
 }
 
 fn common_divisor(mut one: u64, mut other: u64) -> u64 {
@@ -338,7 +339,7 @@ fn common_divisor(mut one: u64, mut other: u64) -> u64 {
 
 impl Plan {
     #[inline]
-    fn scale(self, number: i64) -> i64 {
+    fn scale(&self, number: i64) -> i64 {
         if self.step == 1 {
             number
         } else {

@@ -107,7 +107,7 @@ impl Stamps {
     }
 
     /// The version and the edit that the slot's stamp says it has.
-    #[inline]
+    #[inline(never)]
     pub(super) fn code<C: Coder>(
         &mut self,
         coder: &mut C,

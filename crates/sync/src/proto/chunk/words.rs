@@ -3,7 +3,6 @@
 use foldhash::HashMap;
 
 use super::coder::{Coder, Odds};
-use super::flat::Strings;
 use super::models::Ranked;
 
 /// The bytes that have short codes. A space ends a word.
@@ -38,23 +37,35 @@ impl<T: Copy> Contexts<T> {
 
     #[inline(always)]
     fn get(&mut self, context: usize, first: impl FnOnce() -> T) -> &mut T {
-        if self.places.len() <= context {
-            self.places.resize(context + 1, 0);
-        }
-        if self.places[context] == 0 {
-            self.odds.push(first());
-            self.places[context] = self.odds.len() as u16;
-        }
-        &mut self.odds[usize::from(self.places[context]) - 1]
+        let place = match self.places.get(context) {
+            Some(&place @ 1..) => place,
+            _ => self.add(context, first()),
+        };
+        &mut self.odds[usize::from(place) - 1]
+    }
+
+    #[cold]
+    fn add(&mut self, context: usize, odds: T) -> u16 {
+        self.places.resize(self.places.len().max(context + 1), 0);
+        self.odds.push(odds);
+        self.places[context] = self.odds.len() as u16;
+        self.places[context]
     }
 }
 
+/// Where a word is among those that have been spelt. Its length includes its space.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Word {
+    start: u32,
+    length: u32,
+}
+
 pub(super) struct Words {
-    /// Those that have been spelt, in that order.
-    spelt: Strings,
+    /// Those that have been spelt, each with a space after it.
+    spelt: Vec<u8>,
     /// Only a writer keeps these.
-    numbers: HashMap<Box<[u8]>, u32>,
-    ranked: Ranked<u32>,
+    known: HashMap<Box<[u8]>, Word>,
+    ranked: Ranked<Word>,
     after_one: Contexts<Letters>,
     after_two: Contexts<Letters>,
     rare: [Odds; 256],
@@ -69,8 +80,8 @@ impl Words {
 
     pub(super) fn new() -> Self {
         Self {
-            spelt: Strings::default(),
-            numbers: HashMap::default(),
+            spelt: Vec::new(),
+            known: HashMap::default(),
             ranked: Ranked::default(),
             after_one: Contexts::new(),
             after_two: Contexts::new(),
@@ -103,33 +114,35 @@ impl Words {
             return Some(());
         }
         let mut words = given.split(|byte| *byte == b' ');
-        for index in 0..count {
-            let word = if C::READS { &[] } else { words.next()? };
+        for _ in 0..count {
+            let given = if C::READS { &[] } else { words.next()? };
             let known = (!C::READS)
-                .then(|| self.numbers.get(word).copied())
+                .then(|| self.known.get(given).copied())
                 .flatten();
-            let number = match self.ranked.find(coder, known.unwrap_or(u32::MAX)) {
-                Some(number) => number,
+            let word = match self.ranked.find(coder, known.unwrap_or_default()) {
+                Some(word) => word,
                 None => {
-                    let number = self.spell(coder, word)?;
+                    let word = self.spell(coder, given)?;
                     if !C::READS {
-                        self.numbers.insert(word.into(), number);
+                        self.known.insert(given.into(), word);
                     }
-                    self.ranked.add::<C>(number)
+                    self.ranked.add::<C>(word)
                 }
             };
             if C::READS {
-                let word = self.spelt.get(number);
-                self.room = self.room.checked_sub(word.len() + 1)?;
-                out.extend((index > 0).then_some(b' '));
-                out.extend_from_slice(word);
+                self.room = self.room.checked_sub(word.length as usize)?;
+                append_front(out, &self.spelt[word.start as usize..], word.length as usize);
             }
+        }
+        if C::READS && count > 0 {
+            out.pop();
         }
         Some(())
     }
 
-    fn spell(&mut self, coder: &mut impl Coder, given: &[u8]) -> Option<u32> {
-        let (start, mut classes, mut last_byte) = (self.spelt.bytes.len(), [0, 0], b' ');
+    #[inline(never)]
+    fn spell(&mut self, coder: &mut impl Coder, given: &[u8]) -> Option<Word> {
+        let (start, mut classes, mut last_byte) = (self.spelt.len(), [0, 0], b' ');
         for index in 0..self.room {
             let byte = given.get(index).copied().unwrap_or(b' ');
             let class = usize::from(CLASSES[usize::from(byte)]);
@@ -147,7 +160,7 @@ impl Words {
                     .rare_after_one
                     .get(last_byte.into(), || [Odds::UNKNOWN; 256]);
                 for shift in (0..8).rev() {
-                    let bit = coder.leaning_flag(
+                    let bit = coder.leaning_bit(
                         &mut own[node],
                         &mut self.rare[node],
                         byte >> shift & 1 == 1,
@@ -157,21 +170,37 @@ impl Words {
                 node as u8
             } else {
                 for shift in (0..5).rev() {
-                    let bit = coder.leaning_flag(
-                        &mut own[node],
-                        &mut wider[node],
+                    let bit = coder.leaning_bit(
+                        &mut own[node % 32],
+                        &mut wider[node % 32],
                         class >> shift & 1 == 1,
                     );
                     node = node << 1 | usize::from(bit);
                 }
                 COMMON[node & 31]
             };
+            self.spelt.push(last_byte);
             if last_byte == b' ' {
-                return Some(self.spelt.add_span(start, self.spelt.bytes.len()));
+                return Some(Word {
+                    start: start as u32,
+                    length: index as u32 + 1,
+                });
             }
-            self.spelt.bytes.push(last_byte);
             classes = [CLASSES[usize::from(last_byte)].into(), classes[0]];
         }
         None
+    }
+}
+
+/// Appends the first `length` of `bytes`. A copy of a fixed size takes two instructions, where any other is a call.
+#[inline(always)]
+fn append_front(out: &mut Vec<u8>, bytes: &[u8], length: usize) {
+    match bytes.first_chunk::<16>() {
+        Some(front) if length <= front.len() => {
+            let end = out.len() + length;
+            out.extend_from_slice(front);
+            out.truncate(end);
+        }
+        _ => out.extend_from_slice(&bytes[..length]),
     }
 }
