@@ -30,7 +30,7 @@ pub use logbook::Logbook;
 pub use record::Record;
 use schema::{Column, Key, Kind, Scope, Table};
 use tables::TABLES;
-use values::{Moment, Vocabulary};
+use values::{Calendar, Vocabulary};
 
 /// A region's number, from 1. Its text is the name of its scope.
 pub type Region = u32;
@@ -58,6 +58,7 @@ pub struct Dataset {
     /// For each table, its rows in one region, or all of them if it is unscoped.
     rows: Vec<u64>,
     vocabulary: Vocabulary,
+    calendar: Calendar,
 }
 
 impl Dataset {
@@ -73,7 +74,16 @@ impl Dataset {
             regions,
             rows: TABLES.iter().map(rows).collect(),
             vocabulary: Vocabulary::new(seed),
+            calendar: Calendar::FIVE_YEARS,
         }
+    }
+
+    /// The same rows, with times that suit `target`.
+    pub fn dated_for(mut self, target: Target) -> Self {
+        if target == Target::AgeingSiding {
+            self.calendar = Calendar::FOUR_WEEKS;
+        }
+        self
     }
 
     /// The numbers of all regions.
@@ -106,7 +116,7 @@ impl Dataset {
     fn cells(&self, place: Place) -> Vec<String> {
         let random = &mut self.generator(place, "cells");
         let age = (place.index as f64 + random.random::<f64>()) / self.rows[place.table] as f64;
-        let moment = Moment::in_history(age);
+        let moment = self.calendar.moment(age);
         let cell = |column: &Column| match column.kind {
             Kind::Region => place.region.to_string(),
             Kind::Code(prefix) => format!("{prefix}-{:03}-{:06}", place.region, place.index),

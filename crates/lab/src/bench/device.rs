@@ -27,7 +27,7 @@ pub struct DeviceOptions {
     pub fsync_ms: u32,
 }
 
-fn share(text: &str) -> Result<f64> {
+pub(super) fn share(text: &str) -> Result<f64> {
     let share: f64 = text.parse()?;
     ensure!(share >= 0.01, "give a share of a core, such as 0.5 or 0.25");
     Ok(share)

@@ -17,9 +17,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use siding_fleet::Node;
+use siding_fleet::{Node, previous_binary};
 
 use super::arrival::{self, POLL_INTERVAL, Watcher};
+use super::device::{self, DeviceOptions};
 use super::hosts::{HostOptions, Hosts};
 use super::{Options, REGIONS, Report, TABLET_ROWS, WEEK, restarts};
 use crate::harrowgate::{Crew, Dataset, Digest, Record, Region};
@@ -59,6 +60,12 @@ pub struct MondayOptions {
     /// Put the depots on the first so many hosts, and the tablets on the others. With 0, each host has both.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub depot_hosts: usize,
+    /// Give each tablet this share of a core, or a half, whatever the depth.
+    #[arg(long, value_name = "SHARE", num_args = 0..=1, default_missing_value = "0.5", value_parser = device::share)]
+    pub weak: Option<f64>,
+    /// Have the previous release set the fleet up, and leave this share of the regional depots and of the tablets on it.
+    #[arg(long, value_name = "SHARE", conflicts_with = "ageing")]
+    pub previous: Option<f64>,
     #[command(flatten)]
     pub hosts: HostOptions,
 }
@@ -82,6 +89,10 @@ impl<'a> Setting<'a> {
             (1..=monday.tablets_each).contains(&monday.regions_each),
             "--regions-each must be from 1 to --tablets-each"
         );
+        ensure!(
+            monday.previous.is_none_or(|it| (0.0..=1.0).contains(&it)),
+            "--previous is a share, from 0 to 1"
+        );
         let hosts = Hosts::meet(&monday.hosts)?;
         ensure!(
             monday.depot_hosts < hosts.count,
@@ -96,7 +107,8 @@ impl<'a> Setting<'a> {
         );
         let region_rows = TABLET_ROWS as f64 * options.table_scale.unwrap_or(monday.depth);
         Ok(Self {
-            dataset: Dataset::new(options.seed, plan.regions, region_rows as u64),
+            dataset: Dataset::new(options.seed, plan.regions, region_rows as u64)
+                .dated_for(options.target()),
             options,
             monday,
             hosts,
@@ -115,6 +127,23 @@ impl<'a> Setting<'a> {
     fn host_of_tablet(&self, tablet: usize) -> usize {
         let first = self.monday.depot_hosts;
         first + tablet % (self.hosts.count - first)
+    }
+
+    fn device(&self) -> DeviceOptions {
+        DeviceOptions {
+            weak: self.monday.weak,
+            fsync_ms: 0,
+        }
+    }
+
+    /// The program that the depot or the tablet with this number runs in the morning.
+    fn binary_of(&self, number: usize) -> Result<PathBuf> {
+        let (share, place) = (self.monday.previous.unwrap_or_default(), number as f64);
+        if ((place + 1.0) * share).floor() > (place * share).floor() {
+            previous_binary()
+        } else {
+            Ok(self.options.binary.clone())
+        }
     }
 
     fn changed_rows(&self) -> u64 {
@@ -143,6 +172,7 @@ pub fn monday(options: &Options, monday: &MondayOptions) -> Result<Report> {
     report.count("regions", plan.regions.into());
     report.count("rows", dataset.size(&dataset.regions()));
     report.count("changed rows", setting.changed_rows());
+    setting.device().describe(&mut report);
     report.seconds("busiest depot killed at", plan.peak());
     let mut watchers = parallel::map(&nodes.tablets, parallel::connections(), |it| {
         Watcher::new(&it.node, plan.tablets[it.number].regions.clone(), digest)
@@ -225,7 +255,10 @@ fn live_through(
         let loss = scope.spawn(|| morning.lose_depot(victim));
         let measure = || {
             let meter = Meter::start(nodes)?;
+            let throttle = |it: &Tablet| setting.device().throttle(&it.node);
+            let throttles = parallel::map(&nodes.tablets, 1, throttle)?;
             morning.run(watchers, report)?;
+            drop(throttles);
             meter.report_totals("morning", setting, nodes, report)?;
             eprintln!("{}", report.unchecked());
             let times = setting.hosts.gather(join(loss)?)?;
@@ -251,6 +284,7 @@ fn live_through(
         let most = setting.hosts.gather(peaks)?.into_iter().max();
         report.megabytes(format!("most memory of a {kind}"), most.unwrap_or(0));
     }
+    (setting.device()).check_memory(report, "most memory of a tablet")?;
     setting.hosts.gather(pulses)
 }
 

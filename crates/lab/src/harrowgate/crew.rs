@@ -111,7 +111,7 @@ impl<'a> Crew<'a> {
             earlier: None,
             logbook: None,
             random: SmallRng::seed_from_u64(hash((dataset.seed, number))),
-            now: Moment::in_history(1.0),
+            now: dataset.calendar.moment(1.0),
             tables: weights(|_| true),
             leaves: weights(Table::is_leaf),
             record: Record::default(),
@@ -289,7 +289,8 @@ impl<'a> Crew<'a> {
         may_miss_rows: bool,
     ) -> Result<()> {
         self.sql.clear();
-        self.now = self.now.plus(self.random.random_range(0..120_000));
+        let pause = 0..self.dataset.calendar.longest_pause;
+        self.now = self.now.plus(self.random.random_range(pause));
         for statement in std::mem::take(&mut self.statements) {
             if let Statement::Insert { table, cells } = statement {
                 let Some(SimpleQueryMessage::Row(row)) = answers.next() else {

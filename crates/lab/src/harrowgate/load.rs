@@ -14,10 +14,30 @@ use crate::progress::Progress;
 /// The rows of one COPY, and so of one transaction.
 const COPY_ROWS: u64 = 100_000;
 
+/// The tables that age, each with the column that has its time and the rows that stay however old.
+const RETENTION: [(&str, &str, Option<&str>); 14] = [
+    ("shifts", "started_at", None),
+    ("incidents", "happened_at", None),
+    ("vehicle_checks", "checked_at", None),
+    ("calibrations", "calibrated_at", None),
+    ("possessions", "taken_at", None),
+    ("speed_restrictions", "imposed_at", None),
+    ("inspections", "started_at", None),
+    ("asset_examinations", "examined_at", None),
+    ("rail_temperatures", "taken_at", None),
+    ("vegetation_surveys", "surveyed_at", None),
+    ("stock_movements", "moved_at", None),
+    ("purchase_orders", "ordered_at", None),
+    ("defects", "found_at", Some("status <> 'closed'")),
+    ("work_orders", "due_on", Some("status <> 'closed'")),
+];
+
 /// What is being loaded. Only Siding has scopes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Target {
     Siding,
+    /// With retention rules, under which no period closes during a run.
+    AgeingSiding,
     Postgres,
 }
 
@@ -27,9 +47,21 @@ impl Target {
         let scopes = TABLES
             .iter()
             .filter_map(Table::scope_call)
-            .filter(|_| self == Self::Siding);
-        schema::definitions().chain(scopes).collect()
+            .filter(|_| self != Self::Postgres);
+        let retention =
+            (RETENTION.iter().map(retention_call)).filter(|_| self == Self::AgeingSiding);
+        schema::definitions()
+            .chain(scopes)
+            .chain(retention)
+            .collect()
     }
+}
+
+fn retention_call((table, column, unless): &(&str, &str, Option<&str>)) -> String {
+    let unless = unless.map(|it| format!(", $${it}$$")).unwrap_or_default();
+    // The rows have fixed dates, which begin three weeks after this one.
+    let keep = "greatest(current_date - date '2026-11-16', 21) * interval '1 day'";
+    format!("SELECT siding.set_retention('{table}', {keep}, '{column}'{unless})")
 }
 
 impl Dataset {

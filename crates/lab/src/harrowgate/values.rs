@@ -20,12 +20,32 @@ const PRESENT: i64 = 1_799_020_800_000;
 #[derive(Clone, Copy)]
 pub(super) struct Moment(i64);
 
-impl Moment {
-    /// From 0, five years ago, to 1, the present.
-    pub(super) fn in_history(share: f64) -> Self {
-        Self(PRESENT - ((1.0 - share) * (5 * 365 * DAY) as f64) as i64)
-    }
+/// How the rows' times are spread, in milliseconds.
+#[derive(Clone, Copy)]
+pub(super) struct Calendar {
+    history: i64,
+    /// The most between two transactions of a crew.
+    pub(super) longest_pause: i64,
+}
 
+impl Calendar {
+    pub(super) const FIVE_YEARS: Self = Self {
+        history: 5 * 365 * DAY,
+        longest_pause: 120_000,
+    };
+    /// What a tablet holds if rows age. A week's 75,000 transactions take a week.
+    pub(super) const FOUR_WEEKS: Self = Self {
+        history: 28 * DAY,
+        longest_pause: 16_000,
+    };
+
+    /// From 0, the time of the oldest starting row, to 1, the present.
+    pub(super) fn moment(self, share: f64) -> Moment {
+        Moment(PRESENT - ((1.0 - share) * self.history as f64) as i64)
+    }
+}
+
+impl Moment {
     pub(super) fn plus(self, milliseconds: i64) -> Self {
         Self(self.0 + milliseconds)
     }

@@ -19,6 +19,7 @@ fn options(scale: f64, table_scale: f64) -> Options {
         table_scale: Some(table_scale),
         keep: None,
         no_pinning: true,
+        ageing: false,
     }
 }
 
@@ -473,6 +474,8 @@ fn on_a_monday_every_tablet_is_served_although_a_depot_dies() {
             absent_after: 20,
             dir: None,
             depot_hosts: 0,
+            weak: None,
+            previous: None,
             hosts,
         };
         bench::monday(&options(0.1, 0.00025), &monday)

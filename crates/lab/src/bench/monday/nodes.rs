@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::Result;
-use siding_fleet::{Access, Alias, Fleet, Node, Port, Profile};
+use siding_fleet::{Access, Alias, Fleet, Node, Port, Profile, previous_binary};
 
 use super::placement::{Placement, depot_name};
 use super::{Setting, pulses};
 use crate::bench::{PATIENCE, site};
-use crate::harrowgate::{Region, Target};
+use crate::harrowgate::Region;
 use crate::parallel;
 use crate::progress::Progress;
 
@@ -42,7 +42,11 @@ pub(super) struct Nodes {
 
 impl Nodes {
     pub(super) fn start(setting: &Setting) -> Result<Self> {
-        let binary = &setting.options.binary;
+        // The previous release could not join a fleet that today's has founded.
+        let binary = &match setting.monday.previous {
+            Some(_) => previous_binary()?,
+            None => setting.options.binary.clone(),
+        };
         let fleet = match &setting.monday.dir {
             Some(folder) => Fleet::at(binary, folder)?,
             None => Fleet::temporary(binary)?,
@@ -56,6 +60,8 @@ impl Nodes {
             node.restart()?;
             node.wait_for_sync()?;
             node.stop()?;
+            let binary = setting.binary_of(number)?;
+            node.reconfigure(|it| it.binary(&binary));
             let calls = setting.plan.calls(number, &nodes.placement);
             node.set_peers(&Vec::from_iter(
                 calls.iter().map(|it| nodes.aliases[*it].called),
@@ -74,7 +80,15 @@ impl Nodes {
         })?;
         drop(progress);
         nodes.sync_depots(setting)?;
-        nodes.office.iter_mut().try_for_each(Node::stop)?;
+        if let Some(office) = &mut nodes.office {
+            office.stop()?;
+            // So that its upgrade is not timed with its catching up.
+            if setting.monday.previous.is_some_and(|share| share < 1.0) {
+                office.reconfigure(|it| it.binary(&setting.options.binary));
+                office.restart()?;
+                office.stop()?;
+            }
+        }
         for line in &nodes.backbone {
             line.set_profile(Profile::BACKBONE.shrunk(setting.monday.depth));
         }
@@ -105,7 +119,7 @@ impl Nodes {
         let (mut office, mut invites) = (None, Vec::new());
         if hosts.is_first() {
             let office = office.insert(settings("office", plan.depots).start()?);
-            dataset.load(&office.url(), Target::Siding, &dataset.regions())?;
+            dataset.load(&office.url(), setting.options.target(), &dataset.regions())?;
             pulses::create_table(office, plan.regions)?;
             for depot in 0..plan.depots {
                 invites.push(office.invite_depot(&scopes(&plan.own_regions(depot)))?);
@@ -130,6 +144,8 @@ impl Nodes {
 
         let progress = Progress::start("enrolling depots", depots.len() as u64);
         let backbone = parallel::map(&mut depots, threads(), |(number, depot)| {
+            let binary = setting.binary_of(*number)?;
+            depot.reconfigure(|it| it.binary(&binary));
             depot.respawn()?;
             let process = depot.process_id().expect("it was started");
             let seed = site::link_seed(setting.options, plan.tablets.len() + number);

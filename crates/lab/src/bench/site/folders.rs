@@ -46,7 +46,7 @@ pub(super) fn provide(
     };
     let nodes = Vec::from_iter(depots.chain(tablets.iter().map(tablet)));
     if hosts.is_first() {
-        load(&kept, dataset)?;
+        load(&kept, dataset, options.target())?;
     }
     enrol(hosts, &kept, &nodes)?;
     for (name, ..) in nodes.iter().filter(|_| options.keep.is_some()) {
@@ -58,7 +58,8 @@ pub(super) fn provide(
 fn site_name(options: &Options) -> String {
     let dataset = options.dataset();
     let rows = dataset.size(&dataset.regions());
-    format!("seed-{}-rows-{rows}", options.seed)
+    let ageing = if options.ageing { "-ageing" } else { "" };
+    format!("seed-{}-rows-{rows}{ageing}", options.seed)
 }
 
 /// One host's nodes as they were at some point of a scenario, with a note of how they got there.
@@ -120,13 +121,13 @@ fn marker(fleet: &Fleet, name: &str) -> PathBuf {
 }
 
 /// Makes the first depot, unless it is there.
-fn load(fleet: &Fleet, dataset: &Dataset) -> Result<()> {
+fn load(fleet: &Fleet, dataset: &Dataset, target: Target) -> Result<()> {
     if marker(fleet, &depot_name(0)).exists() {
         return Ok(());
     }
     remove_folder(&fleet.folder().join(depot_name(0)))?;
     let mut depot = depot_settings(fleet, 0).start()?;
-    dataset.load(&depot.url(), Target::Siding, &dataset.regions())?;
+    dataset.load(&depot.url(), target, &dataset.regions())?;
     put_away(&mut depot)?;
     Ok(fs::write(marker(fleet, depot.name()), "")?)
 }
