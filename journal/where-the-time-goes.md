@@ -102,3 +102,8 @@ In the second run the depot restarted once, for its small disk.
 - **We left the tablets unpinned at first**, by mistake. That showed a real cost, since a rugged tablet also has eight slow cores: a fifth more CPU with segments. Each thread gets a smaller sort buffer, and the allocator had more arenas.
   Only the arenas have been changed, and that case was not timed again.
 - The upgrade of the depot's 40M rows took 121 s, and a tablet's 4M took 25 s with eight upgrading on one machine.
+
+## The next questions
+
+Why did the depot's commits get slower at full size, and what does each change to the merge gain there? That again takes eleven machines, and a twelfth for 0.5.0's depot.
+Then `monday`: do 3,000 tablets at 40 depots meet their targets, and does the head office keep up? [Its page](monday.md#what-one-machine-leaves-open) says why that needs twenty.
