@@ -58,7 +58,7 @@ pub struct Dataset {
     /// For each table, its rows in one region, or all of them if it is unscoped.
     rows: Vec<u64>,
     vocabulary: Vocabulary,
-    calendar: Calendar,
+    ages: bool,
 }
 
 impl Dataset {
@@ -74,16 +74,28 @@ impl Dataset {
             regions,
             rows: TABLES.iter().map(rows).collect(),
             vocabulary: Vocabulary::new(seed),
-            calendar: Calendar::FIVE_YEARS,
+            ages: false,
         }
     }
 
     /// The same rows, with times that suit `target`.
     pub fn dated_for(mut self, target: Target) -> Self {
-        if target == Target::AgeingSiding {
-            self.calendar = Calendar::FOUR_WEEKS;
-        }
+        self.ages = target == Target::AgeingSiding;
         self
+    }
+
+    fn calendar(&self) -> Calendar {
+        if self.ages {
+            Calendar::FOUR_WEEKS
+        } else {
+            Calendar::FIVE_YEARS
+        }
+    }
+
+    /// Crews leave the time by which a row ages as it is.
+    fn is_updated(&self, table: usize, column: usize) -> bool {
+        let (table, column) = (&TABLES[table], &TABLES[table].columns[column]);
+        column.is_updated() && !(self.ages && load::ages_by(table.name, column.name))
     }
 
     /// The numbers of all regions.
@@ -116,7 +128,7 @@ impl Dataset {
     fn cells(&self, place: Place) -> Vec<String> {
         let random = &mut self.generator(place, "cells");
         let age = (place.index as f64 + random.random::<f64>()) / self.rows[place.table] as f64;
-        let moment = self.calendar.moment(age);
+        let moment = self.calendar().moment(age);
         let cell = |column: &Column| match column.kind {
             Kind::Region => place.region.to_string(),
             Kind::Code(prefix) => format!("{prefix}-{:03}-{:06}", place.region, place.index),

@@ -111,7 +111,7 @@ impl<'a> Crew<'a> {
             earlier: None,
             logbook: None,
             random: SmallRng::seed_from_u64(hash((dataset.seed, number))),
-            now: dataset.calendar.moment(1.0),
+            now: dataset.calendar().moment(1.0),
             tables: weights(|_| true),
             leaves: weights(Table::is_leaf),
             record: Record::default(),
@@ -289,7 +289,7 @@ impl<'a> Crew<'a> {
         may_miss_rows: bool,
     ) -> Result<()> {
         self.sql.clear();
-        let pause = 0..self.dataset.calendar.longest_pause;
+        let pause = 0..self.dataset.calendar().longest_pause;
         self.now = self.now.plus(self.random.random_range(pause));
         for statement in std::mem::take(&mut self.statements) {
             if let Statement::Insert { table, cells } = statement {
@@ -342,7 +342,7 @@ impl<'a> Crew<'a> {
     fn plan_update_of(&mut self, place: Place, cells: &[String]) {
         let columns = TABLES[place.table].columns;
         let count = self.random.random_range(1..=3);
-        let updated = (0..columns.len()).filter(|&column| columns[column].is_updated());
+        let updated = (0..columns.len()).filter(|&it| self.dataset.is_updated(place.table, it));
         let mut written = BTreeMap::new();
         for column in updated.choose_multiple(&mut self.random, count) {
             // Writing the value that is already there would not count as a write in a merge.

@@ -57,6 +57,10 @@ impl Target {
     }
 }
 
+pub(super) fn ages_by(table: &str, column: &str) -> bool {
+    RETENTION.iter().any(|it| (it.0, it.1) == (table, column))
+}
+
 fn retention_call((table, column, unless): &(&str, &str, Option<&str>)) -> String {
     let unless = unless.map(|it| format!(", $${it}$$")).unwrap_or_default();
     // The rows have fixed dates, which begin three weeks after this one.
