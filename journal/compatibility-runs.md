@@ -1,6 +1,7 @@
 # Runs against PostgreSQL and other projects' suites
 
-These runs are behind the scores in [docs/testing.md](../docs/testing.md#other-projects-suites).
+These runs were made before 0.4.0 added collations and text search. The last scores were 1,519 of 1,519 for SQLAlchemy 2.0.43, 1,209 of 1,224 for seven modules of Django 5.2.7, 239 of 257 for asyncpg 0.30.0,
+and 80.5% of 19,409 statements in 74 of PostgreSQL 15's regression files. [Testing](../docs/testing.md#comparisons-with-postgresql) has the commands.
 
 ## Other projects' suites
 

@@ -14,10 +14,8 @@ WRITER = ["CREATE USER app PASSWORD 'app'", "GRANT pg_write_all_data TO app"]
 APP = [*WRITER, "GRANT pg_read_all_data TO app", "GRANT CREATE ON SCHEMA public TO app", "GRANT CREATE ON DATABASE siding TO app",
        "REASSIGN OWNED BY siding TO app"]
 
-
 def log_in(node, user, password):
     return psycopg.connect(host="127.0.0.1", port=node.port, user=user, password=password, dbname="siding", autocommit=True)
-
 
 def attempt(conn, *statements):
     """Runs each statement, and gives the SQLSTATE of the last. A node is free to refuse any of them."""
@@ -29,10 +27,9 @@ def attempt(conn, *statements):
             state = e.sqlstate
     return state
 
-
 def make_code_anew(depot):
-    """Runs the manual's upgrade step for the functions and triggers of nodes with scopes."""
-    page = (Path(__file__).parents[2] / "docs/security.md").read_text()
+    """Runs the changelog's upgrade step for the functions and triggers of nodes with scopes."""
+    page = (Path(__file__).parents[2] / "CHANGELOG.md").read_text()
     script = re.search(r"## Definitions by a node with scopes.*?```text\n(.*?)```", page, re.DOTALL)[1]
     url = f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{depot.port}/siding"
     subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", url], input=script, text=True, check=True)

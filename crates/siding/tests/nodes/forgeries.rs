@@ -475,7 +475,7 @@ fn a_tablet_does_not_escape_revocation_by_losing_its_invite_to_another_key() {
 }
 
 /// Any tablet may still have an edit for a row that 0.3.0 took from every node, and so can fetch it by its
-/// scope column. `docs/security.md` says how to end that.
+/// scope column. CHANGELOG.md says how to end that.
 #[test]
 fn rows_that_were_scoped_late_cannot_be_fetched_once_they_are_inserted_again() {
     let fleet = fleet();

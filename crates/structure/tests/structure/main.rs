@@ -1,7 +1,8 @@
-//! Tests that read the source of every shipped crate.
+//! Tests that read the source of every shipped crate, and the documents.
 
 mod formats;
 mod layers;
+mod links;
 
 use std::path::{Path, PathBuf};
 
