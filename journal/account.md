@@ -1,6 +1,6 @@
 # What became of each known bug and limit of 0.4.0
 
-A model-run review of `c5757dc3` listed its known bugs, the limits that stood in for fixes (LIMIT), the checks that had been loosened (CHECK), and the promises that it found weaker than the brief or unsafe by default.
+A model-run review of `c5757dc3` listed its known bugs, the limits that stood in for fixes (LIMIT), the checks that had been loosened (CHECK), and the promises that it found weaker than the requirements or unsafe by default.
 This page gives each row of those lists one verdict, as of 0.7.0. The verdicts are model-labelled, from the journal, the tests' marks and the reports of those who made the fixes. Bugs that were found later are in [bugs/](bugs), and the open ones in [the known issues](../docs/known-issues.md).
 
 A row that is partly fixed stands under the verdict of what is left. Most numbers mean what an earlier fix had left of that bug, so one number can have several rows. The lists overlap, so the counts are of rows and not of bugs.
@@ -144,23 +144,23 @@ Each rests on an argument, most often that two histories leave a node the same b
 
 ## No bug
 
-The brief asks for it, or PostgreSQL does it too. For the promises this is one model's judgement, and nothing was run.
+The requirements ask for it, or PostgreSQL does it too. For the promises this is one model's judgement, and nothing was run.
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
 | LEFT-32 | unexplained | Depots and a crew held each other's batches | Traced to a half that was really lost, which must not show: [promise-checks](promise-checks.md) |
 | LEFT-41 | unexplained | One random statement took over 20 s | One of 18,000 timed out again, and took PostgreSQL over 90 s too |
-| LIMIT-26 | limit | A fast clock wins, column by column | The brief asks for last-writer-wins. Losers are listed |
-| Q9 | default | Locks hold on one node | The brief asks for offline writes |
+| LIMIT-26 | limit | A fast clock wins, column by column | The requirements ask for last-writer-wins. Losers are listed |
+| Q9 | default | Locks hold on one node | The requirements ask for offline writes |
 | Q16 | default | Merges fire no triggers | Nor does PostgreSQL's logical replication, by default |
 | Q17 | default | `DISABLE TRIGGER` holds everywhere | In PostgreSQL too it changes the table for every session |
 | Q33 | default | Text is ordered by bytes | As PostgreSQL under `C` |
 | S4 | default | TLS is only offered | As PostgreSQL |
 | S5 | default | Files are not encrypted | As PostgreSQL |
-| S8 | default | Tables start unscoped | The brief asks that every node give the same results |
-| O26 | default | Counters lose increments unless advice is applied | The brief asks for last-writer-wins, and for every row to replicate |
+| S8 | default | Tables start unscoped | The requirements ask that every node give the same results |
+| O26 | default | Counters lose increments unless advice is applied | The requirements ask for last-writer-wins, and for every row to replicate |
 | O32 | default | A wrong clock picks the winner | As LIMIT-26 |
-| O38 | default | A shut-out node still commits | The brief promises local durability, and refusal only in strict mode |
+| O38 | default | A shut-out node still commits | The requirements promise local durability, and refusal only in strict mode |
 | STRICT-130 | wrong answer | A sequence gives a value that is in use | PostgreSQL does not skip a client's own keys either: `--case STRICT-130` |
 | SQL-145, 171, 173 | wrong answer | A row that changes under a query is treated otherwise than in PostgreSQL | 171 is fixed. In the others PostgreSQL's answer fits no order of the transactions |
 | Q10 | default | READ COMMITTED can choose other rows | As SQL-145 |
@@ -235,7 +235,7 @@ These are known to happen, and no test fails for them. LEFT-29 is an exception: 
 | LIMIT-11 | limit | Newly scoped rows stay on every node | Orphans are now listed (`--case LIMIT-11`). The wait is SYNC-114 |
 | CHECK-4 | check | Checks stop after a release or a salvage | Tears are now checked after a release, but not causes or policies: [second-reading](second-reading.md) |
 | CHECK-7 | check | Missing causes are excused too widely | Narrowed, but an excuse still holds on every node: [second-reading](second-reading.md) |
-| CHECK-8 | check | Two excuses for torn transactions | Unchanged. A second reader had accepted them |
+| CHECK-8 | check | Two excuses for torn transactions | Unchanged. A second model had accepted them |
 | CHECK-9 | check | The crossed check excuses gaps in the history | Unchanged |
 | CHECK-10 | check | Wrong lost updates of deleted rows pass | Unchanged |
 | CHECK-11 | check | Expected failures were rewritten to pass | SCHEMA-1, 28, 50, PROM-14 and STORE-23 have fixes or expected failures again. SEC-5's allowance has neither, and the others have no fix |

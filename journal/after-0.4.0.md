@@ -12,7 +12,7 @@ CI refused it, and its own commits were lost. It stands whole in `efcf2445`. The
 We first raised the frames' version too. That would have dropped 0.4.0's staged batches, and was undone.
 
 **Tests.** The first held batch that we saved with 0.4.0 lacked its last row, presumably a small step that was only in memory (UPGRADE-20). It is now written in one transaction.
-LEDGER-11's case passed once on a busy machine with nothing fixed, so it runs by hand. Neither change has had a second reader.
+LEDGER-11's case passed once on a busy machine with nothing fixed, so it runs by hand. Neither change has had a second model.
 The refused work's changes to the checkers have had none either.
 
 The saved fleet of 0.4.0 has no archived lost update. TOOLS-5's case covers those, with that release's binary.

@@ -48,7 +48,7 @@ Its hole, that depots would have to sign every old move anew, turned out to be a
 
 ## Rows with a forgotten root
 
-A second reader ran random fleets against a model in which the last write wins. Five nodes moved, edited and deleted rows apart, changed scopes and
+A second model ran random fleets against a model in which the last write wins. Five nodes moved, edited and deleted rows apart, changed scopes and
 rules, and were upgraded with unsent work. Then they went on, and two more enrolled. In half of the fleets a lone node had set or changed the rule after
 the inserts, and so had forgotten the rows' first fragments. Only such fleets lost anything, and 0.1.0 loses their rows too.
 

@@ -18,7 +18,7 @@ So each bug was asked three questions in turn. Can it be mended from what is sto
 | DUMP-2 | The bound form shows that no collation was passed, so the text can say so. |
 | DRIVER-437 | The schema is dropped from such names only if no other source has that name. With one, the error stays. |
 | DUMP-1 | Only a restore parks a row. To have `pg_dump` sort the tables is no way out, since it orders their data by name. |
-| LOSSES-4, and the lead about a kept function of 0.2.0 | Texts and drops of that time are searched by name. |
+| LOSSES-4, and the suspicion about a kept function of 0.2.0 | Texts and drops of that time are searched by name. |
 
 To keep every function whose drop recorded nothing was wrong, since the check after a fork drops so too. It dropped a function that a default called, which was then kept, and so on for ever.
 Only functions of format 4 are kept now, and the check marks its own drops.

@@ -58,4 +58,4 @@ But an answer is never passed on, so nothing that rested on it could be. A round
 But `Replica::doubt` gave the first held batch's doubt, which was an ordinary one, so neither the status nor the simulation's operator heard of the hand-over. It now prefers such a doubt, and the seed passes.
 
 **32050342 (SYNC-990, open): a strict commit took 3 s, where the check allows no time.** A restored depot had begun the author's batch of two positions and received no row of it. The other depot's offer was trimmed by that batch.
-Three simulated seconds later the commit was acknowledged, and every other check of the seed then passed. Why the rows did not come at once is not known. The seed passes before issue 72's changes, which may be their fault or only another path.
+Three simulated seconds later the commit was acknowledged, and every other check of the seed then passed. Why the rows did not come at once is not known. The seed passes before 0.7.0's changes to sync, which may be their fault or only another path.

@@ -125,7 +125,7 @@ CI's short recorded runs were repeated at loads of 100 to 300. `regional.py` fai
   The 1,000 from seed 72000000 ran after those fixes, and passed. None ran after the fix of SYNC-962.
 - `depots_first_and_tablets_as_they_return` cannot be set up with 0.4.0, so it checks no rolling upgrade from that release.
 - Sync has three new messages, but still the version 8. Only the greeting's new version keeps 0.4.0 from meeting them.
-- The eighth wave's testers were given an hour, and ended after 35 to 50 minutes. Two of the twelfth's were given 30 minutes, and ended after about 15.
+- The eighth wave's models were given an hour, and ended after 35 to 50 minutes. Two of the twelfth's were given 30 minutes, and ended after about 15.
 - LEFT-2's test was not run without its fix, and STRICT-5's wording has no test. Most pages give a fix's cost only by reasoning.
 - No fix was built for these losses and wrong answers: SCHEMA-7 and 500, UNDO-500, CORE-433, 435 and 454, DRIVER-238, TOOLS-436 and 437, and LEFT-11.
 - One test in `crates/libsiding/tests/embedding.rs` is ignored because it takes minutes.

@@ -33,7 +33,7 @@ It ran on 7b0b442d, at a load of up to 350 on 32 cores. Five Rust tests and five
 
 | Failure | Cause |
 | --- | --- |
-| A nearly full keeper freed no photograph, and seed 44 kept one for ever | Two bugs of [custody](custody-follows-the-file.md), both fixed. The first fix went too far, and a second reader showed that (READ-1). |
+| A nearly full keeper freed no photograph, and seed 44 kept one for ever | Two bugs of [custody](custody-follows-the-file.md), both fixed. The first fix went too far, and a second model showed that (READ-1). |
 | A fault run did not agree in 60 s | The test's own reads: [the fault runs](fault-runs-0.6.md). |
 | Three tests expected a file to be freed at once, and one revoked a depot unasked | The new rules forbid that. They now back up, wait or force, and assert what they did. |
 | Two cases of reassigned tablets | They took an empty table to mean that the hand-over was done. |

@@ -17,7 +17,7 @@ Nobody has tried to refute those, or to break the fixes. The independent checks 
 
 - **LEFT-4** has had two designs. The second was shorter and closed more, but [lost a value](first-meetings.md), and was taken out.
 - **SYNC-312** is worse than we thought. With real damage and a salvage on a mate, a tablet of 0.6.0 counted 19,872 of one insert's 20,000 rows. A fix that holds such a batch back is not yet merged.
-- **LIMIT-13** breaks no promise of the brief or the manual, but is not proved a limit either. Its page has five options.
+- **LIMIT-13** breaks no promise of the requirements or the manual, but is not proved a limit either. Its page has five options.
 
 ## What the full runs of the tests found
 

@@ -64,7 +64,7 @@ A tablet now answers a stand-in for a delete with the erasures of its record (`g
 
 ## The changes from 7b0b442d to d4814b4a
 
-These verdicts are model-labelled too, by another model that wrote none of the changes. Its own mend has had no second reader.
+These verdicts are model-labelled too, by another model that wrote none of the changes. Its own mend has had no second model.
 
 | change | verdict |
 | --- | --- |

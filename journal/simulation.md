@@ -85,7 +85,7 @@ Each definition in the urgent runs' schema moves a real index. Changes of types 
 
 - It could bring a link back to life after an error had ended it, and the keeper then vouched for copies that the failed step had not stored.
 - It demanded that a copy come after all that its writer saw, even in a scope that the writer had given up. The first mend excused that writer in
-  every scope, which a second reader pointed out.
+  every scope, which a second model pointed out.
 - When settling a copy revived collected rows, we first stopped settling in the runs where roll calls can be wrong. That hid a real case, which has
   since been mended, and settling is on in every run again.
 

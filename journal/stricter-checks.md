@@ -9,7 +9,7 @@
 | `simulation/halved.rs` excuses neither large commits nor rows that were shared earlier | Its seeds in CI are fixed |
 | `cases_promises_lost_depot.py` loses a depot that has written moving rows | 25 seeds of 25. Three needed a release, and CI runs one of those |
 
-The fault runs then caught a wrong kind of entry that SCHEMA-19's fix had brought, before any tester did.
+The fault runs then caught a wrong kind of entry that SCHEMA-19's fix had brought, before any independent test did.
 
 **The unrelated lanes.** We expected both narrowings to be needless, since the bug that prompted them had been found in the product. Without them, 9 of 3,000 seeds fail, at every size of commit.
 In seed 107 a mark names an author but no position, so an old one ties its row to that author's held lane. That wait is needless, and is kept as an expected failure of SYNC-500. The other eight were not traced.

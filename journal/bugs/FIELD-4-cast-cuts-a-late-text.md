@@ -29,4 +29,4 @@
 - **Cost:** A migration writes, sends and keeps in the history each value that does not survive, as an `UPDATE` would. An unknown function lists late values even if it loses nothing. If a masking `USING` loses a fork to another formula, its rows read NULL and are listed as masked, and the originals are in the history.
 - **Limit:** conversions that earlier releases stored list nothing, since they did not write the rows that they saw.
 
-A second reader agreed to the changes of tests.
+A second model agreed to the changes of tests.

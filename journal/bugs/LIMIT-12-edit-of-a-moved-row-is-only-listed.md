@@ -10,6 +10,6 @@
 - **Cost:** The update follows its transaction's inserts by one more round of sync. A forwarded row has one more cell.
 - **Tests:** `--case LIMIT-12`, and `a_copy_from_before_the_first_peer_can_give_a_table_its_scope`.
 
-A second reader agreed to the changes of tests.
+A second model agreed to the changes of tests.
 
 **The rest is fixed.** The author now only signs a claim, and [a full depot forwards the writes](../claims.md). That covers an author that lacks the new scope, a new scope parent, a table that is still being written, and a rule that was unset. That page proves what must stay listed.

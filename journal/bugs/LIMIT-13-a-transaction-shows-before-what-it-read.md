@@ -1,7 +1,7 @@
 # LIMIT-13 (open): a transaction can show before what it only read
 
 - **How it shows:** A tablet reads a row of scope b and writes one of scope a. A mate that lacks b carries that write to a node with both, which shows it before the write that was read.
-- **Cause:** A head depends on the scopes that its transactions wrote, and nothing records a read without a lock. The manual says so, and the brief promises only whole transactions.
+- **Cause:** A head depends on the scopes that its transactions wrote, and nothing records a read without a lock. The manual says so, and the requirements promise only whole transactions.
 - **No proof that it must be so.** A transaction could depend on every scope that it read. Each such dependency would hold batches back as half a transaction does ([SYNC-500](sync-500-a-half-stops-a-scope-between-depots.md)),
   and an urgent transaction would wait for the backlog that it is meant to pass. That was not built.
 - **Test:** `a_transaction_comes_after_what_it_read_in_another_scope` is expected to fail.
@@ -23,7 +23,7 @@ Two waits also need a new end: a depot's for a lost author, and that of a tablet
 
 ## Is a promise broken?
 
-No. The brief promises a consistent local snapshot, and that a peer's transaction shows entirely or not at all. Both hold here: the reader shows whole transactions, and lacks one of them whole.
+No. The requirements promise a consistent local snapshot, and that a peer's transaction shows entirely or not at all. Both hold here: the reader shows whole transactions, and lacks one of them whole.
 [The manual](../../docs/guarantees.md#whole-transactions) promises an order after what a transaction overwrote, and after all that it could have read in the unscoped tables and in the scopes that it wrote. It names this very case as outside that order.
 
 It cannot be ended while 0.6.0 still gets rows. A head is signed, so a node of 0.6.0 can neither check nor pass on one with a new field, and the last option needs a feature. The first three fit today's heads,

@@ -7,4 +7,4 @@
 - **Test:** `backup_of_two_days_ago_loses_an_archived_entry`, `entry_that_is_archived_again_outlasts_its_collected_row`.
 - **Cost:** A node keeps about 45 bytes for each archived value, for good. After a restore, an old entry that a delete had ended can be listed again.
 - **Changed cases:** three in `cases_lost_updates.py` demanded this loss as a step on their way, until a second depot came back. They now demand that the entry stays listed there.
-  A second reader agreed.
+  A second model agreed.

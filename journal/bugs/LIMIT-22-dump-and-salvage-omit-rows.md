@@ -6,7 +6,7 @@
 - **Fix:** A read-only transaction under `row_security = off`, as `pg_dump` has, gets the hidden rows after the others. A salvage compares each local table with its stored count of rows.
 - **Not chosen:** A warning at `LOCK TABLE` was built first. `pg_dump` printed nothing of it. Showing them only to a dump that reads the labels left any other silently short.
 - **Test:** `dump_silently_leaves_out_a_row_that_is_set_aside`, `restored_dump_hides_and_lists_the_same_rows`, `salvage_does_not_count_lost_local_rows`.
-- **Cost:** The key of a dump with no labels now fails to restore, as with any listed duplicate. `--enable-row-security` leaves the rows out, and `dump_carries_policies_and_keyless_parents` now passes it. A second reader agreed to that.
+- **Cost:** The key of a dump with no labels now fails to restore, as with any listed duplicate. `--enable-row-security` leaves the rows out, and `dump_carries_policies_and_keyless_parents` now passes it. A second model agreed to that.
 
 ## A late addition that a `USING` missed
 

@@ -18,6 +18,6 @@ The case had demanded the guess. It now demands the error, and that the rows mov
 
 **Cost.** The migration moves the table's rows.
 
-A second reader agreed to the changes of tests.
+A second model agreed to the changes of tests.
 
 **In 0.6.0** the rule of an upgraded fleet is a stated limit, with a case of what happens ([earlier-releases.md](../earlier-releases.md)).

@@ -8,6 +8,6 @@
 
 **Wrong guesses.** That the value was still being fetched at the kill, and that its record of an early arrival had outlived the row.
 
-**Fix.** The case waits until the tablet counts as disconnected. Its assertions are the same, and a second reader has agreed.
+**Fix.** The case waits until the tablet counts as disconnected. Its assertions are the same, and a second model has agreed.
 
 **Cost.** About two seconds of that case.

@@ -65,6 +65,6 @@ It costs an entry to dismiss, and a look at the writer of each cell that is drop
 
 What remains: the values themselves last only as long as the history. And a write that an unnoticed copy missed gets no entry if a later, noticed copy has its column.
 
-A second reader agreed to the changes of tests.
+A second model agreed to the changes of tests.
 
 **Closed in 0.6.0.** A drop [keeps the rows](../removed-rows.md) whatever it knows of copies, so a copy that nobody notices loses nothing. That closes TOOLS-209 and LOSSES-1 too: `--case schema_removed_rows`.

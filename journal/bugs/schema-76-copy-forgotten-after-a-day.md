@@ -17,4 +17,4 @@
 **Second fix.** A record lasts as long as its table, and all code for expiry is gone. `copy_counts_for_ever` demanded the loss after 31 days, and now demands the entries.
 It costs a version vector for each table that was ever a copy's target, and a drop lists all that peers have written since the oldest.
 
-A second reader agreed to the changes of tests.
+A second model agreed to the changes of tests.

@@ -13,5 +13,5 @@ If one of those has changed and the old partner no longer passes, the union is r
 **Cost.** For each such changed row, the whole union may be read into memory. If a second reader of the named query comes later, as in `RETURNING`, the query runs twice,
 and the row finds its new partner where PostgreSQL passes it over.
 
-**That difference is no bug.** The row has a partner before the change and after it, so either order of the two transactions updates it. PostgreSQL updates nothing, and only because a second reader keeps it from inlining the query.
+**That difference is no bug.** The row has a partner before the change and after it, so either order of the two transactions updates it. PostgreSQL updates nothing, and only because a second model keeps it from inlining the query.
 Siding gives the answer of the order in which the locks were granted. `row_finds_its_new_partner_in_a_union_that_is_read_twice` asserts it.

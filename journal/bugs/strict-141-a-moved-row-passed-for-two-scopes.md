@@ -9,7 +9,7 @@ Fixed: a row is proof only for the scopes in which it has one of the transaction
 
 The test is `a_moved_row_in_a_released_half_does_not_pass_for_the_scope_that_it_left`.
 
-This fix at first let a peer drop its copy if the released half only deleted, and the writer then came back without the outcome. A second reader found that.
+This fix at first let a peer drop its copy if the released half only deleted, and the writer then came back without the outcome. A second model found that.
 A copy is now kept whenever some scope lacks its values, whether or not a value has come elsewhere.
 
 **Cost**, by reasoning. None in time or format. The proof is harder to give, so more copies stay in doubt.
