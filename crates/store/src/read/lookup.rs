@@ -31,10 +31,10 @@ pub struct Documents {
 }
 
 impl Documents {
-    /// How many rows like these it is best to ask for at once. The more there are, the more of them are neighbours.
-    pub(crate) fn rows_that_fit(&self) -> usize {
+    /// How many rows like these come to `room` bytes. The more are asked for at once, the more of them are neighbours.
+    pub(crate) fn rows_that_fit(&self, room: usize) -> usize {
         let bytes_for_each = self.records.len().checked_div(self.read.len());
-        bytes_for_each.map_or(0, |bytes| TOGETHER_BYTES_MAX / 2 / bytes.max(1))
+        bytes_for_each.map_or(0, |bytes| room / bytes.max(1))
     }
 }
 
@@ -83,6 +83,7 @@ pub(crate) struct DocumentReader<'a> {
     loose: LooseKeys,
     probe: Probe,
     graves: LooseKeys,
+    bytes_max: usize,
 }
 
 impl<'a> DocumentReader<'a> {
@@ -92,7 +93,13 @@ impl<'a> DocumentReader<'a> {
             loose: LooseKeys::new(snapshot),
             probe: Probe::default(),
             graves: LooseKeys::new(snapshot),
+            bytes_max: TOGETHER_BYTES_MAX,
         }
+    }
+
+    /// Lets it read more than [`TOGETHER_BYTES_MAX`] together.
+    pub(crate) fn holding(self, bytes_max: usize) -> Self {
+        Self { bytes_max, ..self }
     }
 
     pub(crate) fn documents(&mut self, rows: &[RowKey]) -> Result<Documents> {
@@ -122,7 +129,7 @@ impl<'a> DocumentReader<'a> {
         self.loose.expect(rows.len());
         for ((row, index), source) in sorted.into_iter().zip(sources) {
             self.read(row, source, |row| found.add(index, row))?;
-            if found.records.len() > TOGETHER_BYTES_MAX {
+            if found.records.len() > self.bytes_max {
                 return Ok(None);
             }
         }

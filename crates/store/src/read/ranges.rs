@@ -13,11 +13,13 @@ use siding_crdt::{
 use siding_disk::{Error, Result};
 
 use crate::keys;
-use crate::read::lookup::Documents;
+use crate::read::lookup::{DocumentReader, Documents};
 use crate::read::snapshot::{Snapshot, row_key};
 
 /// A scan reads the rows of so many items together: few at first, since its caller may want no more, and while they are large.
-const ITEMS_AT_ONCE: RangeInclusive<usize> = 256..=16_384;
+/// Among a tablet's loose rows, only so many lie close enough for a cursor (journal/wire-cpu.md).
+const ITEMS_AT_ONCE: RangeInclusive<usize> = 256..=65_536;
+const BYTES_AT_ONCE: usize = 12 << 20;
 
 impl Snapshot {
     /// The scopes in which anything was ever written, in order.
@@ -245,11 +247,15 @@ impl Items {
     fn list_more(&mut self, mut unlisted: ItemKeys) -> Result<()> {
         let places = unlisted.by_ref().take(self.at_once);
         let places = places.collect::<Result<Vec<_>>>()?;
-        let documents = self
-            .snapshot
-            .documents(&Vec::from_iter(places.iter().map(|(_, row)| *row)))?;
+        let rows = Vec::from_iter(places.iter().map(|(_, row)| *row));
+        // The last rows' memory is given back first. These may be larger than those were.
+        self.listed = None;
+        let mut reader = DocumentReader::new(&self.snapshot).holding(2 * BYTES_AT_ONCE);
+        let documents = reader.documents(&rows)?;
         self.unlisted = (places.len() == self.at_once).then_some(unlisted);
-        let at_once = documents.rows_that_fit().min(8 * self.at_once);
+        let at_once = documents
+            .rows_that_fit(BYTES_AT_ONCE)
+            .min(16 * self.at_once);
         self.at_once = at_once.clamp(*ITEMS_AT_ONCE.start(), *ITEMS_AT_ONCE.end());
         self.listed = Some(places.into_iter().zip(documents));
         Ok(())

@@ -7,7 +7,7 @@ use siding_sync::pool::{Condition, Relation};
 use crate::fleet::{Fleet, Tuning};
 use crate::link::Step;
 use crate::pooled_end::PooledEnd;
-use crate::steps::{QUICK, after_work, carry_one_frame};
+use crate::steps::{QUICK, STEPS, after_work, carry_one_frame};
 
 const CREW: [usize; 4] = [1, 2, 3, 4];
 const ROWS: u64 = 20_000;
@@ -282,4 +282,27 @@ fn a_tablet_encodes_its_week_once_for_mates_that_take_it_at_different_speeds() {
     assert!((2..5).all(|mate| fleet.agree(1, mate, "a")));
     let encoded = fleet.nodes[&1].replica.rows_encoded() - before;
     assert_eq!(encoded, fleet.status(links[0], 1).rows_sent);
+}
+
+/// The hotspot may come up before the depot answers.
+#[test]
+fn a_tablet_encodes_its_week_once_for_its_mates_and_its_depot() {
+    for frames_ahead in [0, 6] {
+        let (mut fleet, _) = after_work(&["all", "a", "a", "a"], 1, 600);
+        let before = fleet.nodes[&1].replica.rows_encoded();
+        let to_mates = [2, 3].map(|mate| fleet.connect(mate, 1));
+        for _ in 0..frames_ahead {
+            carry_one_frame(&mut fleet, QUICK);
+        }
+        let to_depot = fleet.connect(0, 1);
+        while carry_one_frame(&mut fleet, QUICK) {
+            let session = &fleet.link(to_depot).ends[1].session;
+            session.set_round_trip(Duration::from_millis(200));
+            session.set_rate(STEPS.chunk_positions * 24, true);
+        }
+        assert!([0, 2, 3].iter().all(|peer| fleet.agree(1, *peer, "a")));
+        let encoded = fleet.nodes[&1].replica.rows_encoded() - before;
+        assert_eq!(encoded, fleet.status(to_depot, 1).rows_sent);
+        assert_eq!(encoded, fleet.status(to_mates[0], 1).rows_sent);
+    }
 }

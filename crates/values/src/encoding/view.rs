@@ -64,7 +64,12 @@ mod tests {
 
     #[test]
     fn an_integer_of_any_length_has_the_same_cell_either_way() {
-        let patterns = [i64::MIN, i64::MAX, 0x5a3c_96e1_d2b4_870f, -0x5a3c_96e1_d2b4_870f];
+        let patterns = [
+            i64::MIN,
+            i64::MAX,
+            0x5a3c_96e1_d2b4_870f,
+            -0x5a3c_96e1_d2b4_870f,
+        ];
         for number in (0..64).flat_map(|shift| patterns.map(|it| it >> shift)) {
             let (mut written, (cell, length)) = (Vec::new(), View::integer_cell(tag::INT, number));
             View::Integer(tag::INT, number).write(&mut written);

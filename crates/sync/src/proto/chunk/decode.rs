@@ -11,7 +11,9 @@ use siding_store::{
 use siding_values::cell::{View, hash_of_key, write_conversion};
 
 use super::coder::Decoder;
-use super::flat::{self, Entry, Kind, Layout, NOTE_BYTES, Pools, SEAL_BYTES, Slot, Stamp, Transaction};
+use super::flat::{
+    self, Entry, Kind, Layout, NOTE_BYTES, Pools, SEAL_BYTES, Slot, Stamp, Transaction,
+};
 use super::items::Walk;
 use super::{FIRST_BYTE, MAX_ITEMS, MAX_VALUE_BYTES, NONSENSE, TOO_LARGE, earlier};
 use crate::error::{Error, Result};

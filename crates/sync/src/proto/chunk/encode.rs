@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 
 use super::coder::{Coder, Encoder, Surveyor};
 use super::flat::{
-    self, Entry, Form, KINDS, Kind, Layout, Link, NOTE_BYTES, Pools, SEAL_BYTES, Slot, Stamp, Transaction,
-    VALUE_COLUMNS,
+    self, Entry, Form, KINDS, Kind, Layout, Link, NOTE_BYTES, Pools, SEAL_BYTES, Slot, Stamp,
+    Transaction, VALUE_COLUMNS,
 };
 use super::items::{NOTED, OWN, Outline, PARENT, Presence, RELATIONS, Walk};
 use super::keys::{follows_evenly, follows_exactly};
@@ -391,10 +391,7 @@ impl Cells {
     fn iter(&self) -> impl Iterator<Item = Slot> {
         let mut details = self.details.iter().copied();
         self.all.iter().map(move |&(column, stamp, form, value)| {
-            let own = stamp
-                .has_details()
-                .then(|| details.next())
-                .flatten();
+            let own = stamp.has_details().then(|| details.next()).flatten();
             let [older, author, first, last, seal] = own.unwrap_or_default();
             Slot {
                 column,

@@ -131,7 +131,11 @@ impl Words {
             };
             if C::READS {
                 self.room = self.room.checked_sub(word.length as usize)?;
-                append_front(out, &self.spelt[word.start as usize..], word.length as usize);
+                append_front(
+                    out,
+                    &self.spelt[word.start as usize..],
+                    word.length as usize,
+                );
             }
         }
         if C::READS && count > 0 {
