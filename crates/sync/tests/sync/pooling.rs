@@ -295,7 +295,8 @@ fn a_tablet_encodes_its_week_once_for_its_mates_and_its_depot() {
             carry_one_frame(&mut fleet, QUICK);
         }
         let to_depot = fleet.connect(0, 1);
-        while carry_one_frame(&mut fleet, QUICK) {
+        // Its link carries two chunks a second.
+        while carry_one_frame(&mut fleet, Duration::from_micros(100)) {
             let session = &fleet.link(to_depot).ends[1].session;
             session.set_round_trip(Duration::from_millis(200));
             session.set_rate(STEPS.chunk_positions * 24, true);
