@@ -92,6 +92,15 @@ impl Snapshot {
         })
     }
 
+    /// About how many items are at `places`: some tombstones count, and others do not. It reads no row, as a summary must.
+    pub fn estimate_items(&self, scope: ScopeId, places: RangeInclusive<Dot>) -> Result<u64> {
+        let total = self.add_up(Set::Items, scope, places, |edge| {
+            let keys = self.item_keys(scope, edge);
+            keys.map(|key| key.map(|_| Fingerprint::ONE_ROW)).sum()
+        });
+        Ok(total?.count)
+    }
+
     /// The fingerprint of all that this node holds.
     pub fn fingerprint(&self) -> Result<Fingerprint> {
         self.scopes()?

@@ -30,7 +30,7 @@ pub(crate) fn is_mostly_replaced(
     // These counts are stored, and settle it for most steps.
     let mut live_items = 0u64;
     for span in spans {
-        live_items = live_items.saturating_add(snapshot.summary(span.lane.0, dots(span))?.count);
+        live_items = live_items.saturating_add(snapshot.estimate_items(span.lane.0, dots(span))?);
     }
     if live_items >= rows / 2 {
         return Ok(false);
