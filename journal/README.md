@@ -2,6 +2,7 @@
 
 Why Siding is built as it is. Each page takes one subject: the problem, the options that were tried or only reasoned about, and what went
 wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks.md) has the current ones. Start with the first page.
+Models wrote all of it, and made the studies, reviews and second readings that it mentions.
 
 [bugs/](bugs) has a page for each bug that was found at `737ac3f` or since: how it showed, its cause, its fix and its test. Where it differs from a page below, it is the newer.
 

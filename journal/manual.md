@@ -35,3 +35,46 @@ The examples of fourteen pages now run as tests, where seven did.
 An independent model-run reading listed 34 places where two pages disagreed. Each was looked up again by searching today's manual. The rewriting had removed or reconciled about half. These were still there, and the page that left the exception out now has it:
 who lists and who dismisses a conflict, what revoking costs, a paused strict node, "sent once", erasing a value, relays and restarts, waiting for the head office, `--version`, held batches in an upgrade,
 tablets' backups, restored logins, what a thief can read, a depot's free space, the library's options, and tablets' ports. The mode `down` is a bug, and is in the README until it is fixed.
+
+## 0.7.0: a newcomer's trial
+
+A model that had read none of the code set up a fleet from the README and the manual alone, with real nodes on one machine. It started them with `siding serve` and
+the manual's options, so the Debian package and systemd were not tried.
+
+1. It made a head office, a regional depot and two tablets, with scope rules, a retention rule, a role and an audit trail.
+2. It backed the head office up, wrote on a tablet, and restored it. The later row came back. A second restore, with no peers, showed the backup's rows.
+3. It made the same fleet with 0.6.0, and upgraded a tablet, the head office, the regional depot and the other tablet in turn. After each, every node wrote a row,
+   and all four had one fingerprint.
+4. It enabled roles and ageing there, and put the clocks nine days on. The tablet then showed 45 of the head office's 125 rows.
+
+It met no fault of the product. These stopped or misled it:
+
+| What the manual said | What happened | Now |
+| --- | --- | --- |
+| Use `bigserial`, and grant privileges on the table. | The insert failed, for want of `USAGE` on the sequence, as in PostgreSQL. | The example grants it. |
+| For an audit trail of a scoped table, "give `audit` the same scope column". | The trigger had to change too, and nothing kept the trail from filling the tablets. | The example has a scope and a retention rule. |
+| Deploying gave the application `pg_write_all_data`. | By reading, that lets it rewrite the audit trail. | Both pages say so. |
+| After an upgrade, existing logins "stay their nodes' own". | A tablet's old `app` hid the fleet's new `app`, and kept its old rights. Only the log and `siding.roles` said so. | Dropping the old login is a numbered step. |
+| `pg_dumpall --roles-only` carries the roles, and on another page, `pg_dumpall` does not work. | It failed for want of `template1`. | It needs `-l siding`. |
+| Deploying did not mention ageing. | The rule came after the tablets had joined. | It is a part of setting up the first depot. |
+
+The catalog of a running node was then compared with the manual, both ways, and so was each command's `--help`. The SQL reference lacked `siding.periods` and `siding.roles` among
+its views, and called `retire` and `set_depot_retention` parts of the transaction, which they are not. `siding export --interval-ms` was nowhere.
+
+**`commit` and `publish`.** The same model then explained each from one screen. `Store::commit` gives a version, asks strict mode, and writes. It was stopped by "gate" and "tallies".
+`Store::publish` is one call of `merge` among six calls for rare cases, of which none said why it was there. `Transaction::commit` was a chain of eight `and_then`. Those now have
+comments, and the chain is a function of plain steps. `Transaction::write_out` is still two screens.
+
+## 0.7.0: cutting again
+
+**The problem.** `docs/` had 55,900 words at `8ce9202f`, and 69,300 at `91728d2f`. New pages were 4,500 of the growth. The rest was a sentence for each fix, often compressed until only its author could read it.
+
+| option | what we made of it |
+| --- | --- |
+| Compress the sentences further | Rejected. That had made the riddles. |
+| Move `protocol.md` out of `docs/` | Rejected. It would meet the count and help no reader. |
+| Keep the rules in `protocol.md`, and name the file that has each mechanism | Chosen. The source's opening comments said the same with more reasons, and the timings are constants there. About twenty files were compared with the page, and not every sentence. It went from 8,700 words to 2,600. |
+| Drop from `corner-cases.md` what limits no promise, such as sample sizes and retry times | Chosen, for 2,500 words. A second pass put eight facts back. |
+| Keep steps for old releases on their features' pages | They moved to the changelog, under their release. Its lists of old fixes went, since [bugs/](bugs) has them. |
+
+`91728d2f` has the long pages. A test now checks every link and anchor. The first shortening of `lab.md` dropped seven targets that still stand, and they were put back.

@@ -29,10 +29,12 @@ impl Store {
 
     /// Returns once the writes are on disk and visible, all at once.
     ///
-    /// The transaction first gets its version. Strict mode's gate may then refuse it, or keep it waiting for peers. Only after
-    /// that does it take positions, and so a refused one leaves no trace.
+    /// [`Store::propose`] gives the transaction its version, and [`Store::decide`] writes it. In strict mode the *gate*, a
+    /// [`CommitHook`], comes between the two: it sends the peers a copy, and may refuse the transaction. That has taken no
+    /// positions by then, so a refused one leaves no trace.
     pub fn commit(&self, draft: WriteSet) -> Result<Receipt> {
         let gate = self.gate.read().clone();
+        // A strict node that is cut off refuses even a write that changed nothing, since peers may lack the values that it found.
         if let Some(gate) = &gate
             && let Some(unchanged) = unchanged(&draft)
         {
@@ -53,7 +55,8 @@ impl Store {
         let proposal = self.propose(draft)?;
         let admission = gate.admit(&proposal);
         if admission.is_err() && has_tallies {
-            // An operator may yet settle a peer's copy. Its tallies and their author's next ones would replace each other.
+            // A tally is one author's running total of a sum. An operator may yet settle a peer's copy of this transaction, so
+            // later additions need another author, or their tally and this one would replace each other.
             self.shared.writers.write().renew_editor();
         }
         let admission = admission?;

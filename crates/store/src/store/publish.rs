@@ -82,20 +82,24 @@ impl Store {
     /// It takes no row lock, and a small publication does not wait for a large one, unless the rows that it
     /// touches here turn out to be many or huge.
     pub fn publish(&self, mut publication: Publication) -> Result<()> {
+        // An update by 0.3.0 or earlier must be marked before it loses, or it would not be listed.
         let meeting = self.first_meetings.begin(self, &mut publication)?;
         let began = Instant::now();
         let first_note = self.next_note_number();
         let _running = self.running_merges.enter(began, self.snapshot().sequence());
+        // A peer has writes of ours that we lack only if this folder was restored or cloned.
         let mut returned = self.returned_heads(&publication)?;
         let returns_own_writes = !returned.is_empty();
         if publication.is_backup {
-            // It has its own record of which peers had those writes.
+            // A backup has its own record of which peers had those writes.
             returned.clear();
         }
+        // `tables` saves here what a peer's drop or cast is about to erase.
         if let Some(before_merge) = self.before_merge.get() {
             before_merge(self, Preview(&mut publication.batches))?;
         }
         let references = publication.take_references();
+        // The merge may bring back what a salvage has listed as lost.
         let upkeep = Upkeep::begin(self, &publication)?;
 
         let merged = self.merge(publication, returned);
@@ -111,6 +115,7 @@ impl Store {
         if returns_own_writes {
             self.own_merges.fetch_add(1, Ordering::AcqRel);
         }
+        // `tables` sees to the schema, the sequences and any notes that cannot wait, before the peer gets its acknowledgement.
         if let Some(after_merge) = self.after_merge.get() {
             after_merge(began, first_note);
         }

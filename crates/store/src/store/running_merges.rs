@@ -1,4 +1,4 @@
-//! The merges that have begun, and whose [sequels](Store::follow_merges) have not ended.
+//! The merges that have begun, and whose [`after_merge`](Store::follow_merges) has not returned.
 
 use std::thread::{self, ThreadId};
 use std::time::Instant;
@@ -35,7 +35,7 @@ impl Drop for Running<'_> {
 
 impl Store {
     /// The sequence of a snapshot that has none of the merges which had begun by `time` and are still running, if there are any.
-    /// A sequel is told of none, so that it never waits for itself.
+    /// A caller inside `after_merge` is told of none, so that it never waits for itself.
     pub fn sequence_before_merges_running_since(&self, time: Instant) -> Option<u64> {
         let merges = self.running_merges.0.lock();
         if merges.iter().any(|(.., it)| *it == thread::current().id()) {

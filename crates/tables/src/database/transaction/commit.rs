@@ -110,15 +110,8 @@ impl Transaction {
     /// Either way it is over, and must not be used before [`Self::begin_again`].
     pub fn commit(&self) -> Result<()> {
         let mut is_committed = false;
-        let outcome = self
-            .require_no_departed_rows()
-            .and_then(|()| self.run_deferred_checks())
-            .and_then(|()| self.require_unambiguous_rules())
-            .and_then(|()| self.place_private_rows())
-            .and_then(|()| self.restate_rules())
-            .and_then(|()| self.replace_masked_values_of_rescoped_tables())
-            .and_then(|()| self.settle_rules_for_duplicates())
-            .and_then(|()| self.write_out(&mut is_committed));
+        let outcome = self.try_commit(&mut is_committed);
+        // Ending the transaction clears its state, and these two are needed afterwards.
         let warnings = self.take_warnings();
         let rescoping = std::mem::take(&mut self.state.lock().rescoping);
         self.end(is_committed);
@@ -129,7 +122,21 @@ impl Transaction {
         outcome
     }
 
-    /// The same, and stores a value in the node's own key space in the same step.
+    /// Gives each feature its last say, and then writes the transaction. `is_committed` is as in [`Self::write_out`].
+    fn try_commit(&self, is_committed: &mut bool) -> Result<()> {
+        // A merge may have moved a row that the transaction holds out of this node's scopes.
+        self.require_no_departed_rows()?;
+        self.run_deferred_checks()?;
+        // Which scope each row goes to is known only now that all of the transaction's DDL has run.
+        self.require_unambiguous_rules()?;
+        self.place_private_rows()?;
+        self.restate_rules()?;
+        self.replace_masked_values_of_rescoped_tables()?;
+        self.settle_rules_for_duplicates()?;
+        self.write_out(is_committed)
+    }
+
+    /// Commits, and stores a value in the node's own key space in the same step.
     pub fn commit_with(&self, key: &[u8], value: Vec<u8>) -> Result<()> {
         self.put_local(key, value);
         self.commit()

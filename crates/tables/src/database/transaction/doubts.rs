@@ -3,7 +3,7 @@
 //! A depot that holds only some scopes applies a batch even if rows that have moved then lack their part of a transaction (`borders.rs`
 //! in the store). No statement reads such a table: it waits for a later snapshot, and its scan fails if none comes in time.
 //!
-//! On a full depot, a merge can take rows away that its sequel then puts back (`moving/rescue.rs`). A statement waits for that too.
+//! On a full depot, a merge can take rows away that `after_merge` then puts back (`moving/rescue.rs`). A statement waits for that too.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
