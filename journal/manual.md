@@ -62,12 +62,12 @@ The catalog of a running node was then compared with the manual, both ways, and 
 its views, and called `retire` and `set_depot_retention` parts of the transaction, which they are not. `siding export --interval-ms` was nowhere.
 
 **`commit` and `publish`.** The same model then explained each from one screen. `Store::commit` gives a version, asks strict mode, and writes. It was stopped by "gate" and "tallies".
-`Store::publish` is one call of `merge` among six calls for rare cases, of which none said why it was there. `Transaction::commit` was a chain of eight `and_then`. Those now have
+`Store::publish` is one call of `merge` among six other calls, of which none said why it was there. `Transaction::commit` was a chain of eight `and_then`. Those now have
 comments, and the chain is a function of plain steps. `Transaction::write_out` is still two screens.
 
 ## 0.7.0: cutting again
 
-**The problem.** `docs/` had 55,900 words at `8ce9202f`, and 69,300 at `91728d2f`. New pages were 4,500 of the growth. The rest was a sentence for each fix, often compressed until only its author could read it.
+**The problem.** `docs/` had 55,900 words at `8ce9202f`, and 69,300 at `91728d2f`. New pages were 5,900 of the growth. The rest was a sentence for each fix, often compressed until only its author could read it.
 
 | option | what we made of it |
 | --- | --- |
@@ -77,4 +77,4 @@ comments, and the chain is a function of plain steps. `Transaction::write_out` i
 | Drop from `corner-cases.md` what limits no promise, such as sample sizes and retry times | Chosen, for 2,500 words. A second pass put eight facts back. |
 | Keep steps for old releases on their features' pages | They moved to the changelog, under their release. Its lists of old fixes went, since [bugs/](bugs) has them. |
 
-`91728d2f` has the long pages. A test now checks every link and anchor. The first shortening of `lab.md` dropped seven targets that still stand, and they were put back.
+`91728d2f` has the long pages. A test now checks every link and anchor. The first shortening of `lab.md` dropped about ten targets that still stand, and they were put back.
