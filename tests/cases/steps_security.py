@@ -14,8 +14,10 @@ WRITER = ["CREATE USER app PASSWORD 'app'", "GRANT pg_write_all_data TO app"]
 APP = [*WRITER, "GRANT pg_read_all_data TO app", "GRANT CREATE ON SCHEMA public TO app", "GRANT CREATE ON DATABASE siding TO app",
        "REASSIGN OWNED BY siding TO app"]
 
+
 def log_in(node, user, password):
     return psycopg.connect(host="127.0.0.1", port=node.port, user=user, password=password, dbname="siding", autocommit=True)
+
 
 def attempt(conn, *statements):
     """Runs each statement, and gives the SQLSTATE of the last. A node is free to refuse any of them."""
@@ -26,6 +28,7 @@ def attempt(conn, *statements):
         except psycopg.Error as e:
             state = e.sqlstate
     return state
+
 
 def make_code_anew(depot):
     """Runs the changelog's upgrade step for the functions and triggers of nodes with scopes."""
