@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File, Metadata, OpenOptions, Permissions};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, lchown};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
@@ -31,6 +32,14 @@ pub fn sync_directory(path: impl AsRef<Path>) -> io::Result<()> {
 /// Makes a file's bytes survive a power cut, whoever wrote them.
 pub fn sync_file(path: impl AsRef<Path>) -> io::Result<()> {
     open_to_sync(path)?.sync_data()
+}
+
+/// Has the system begin to put the first `length` bytes of `file` on the disk. Only the file's sync tells whether it could.
+#[allow(unsafe_code, reason = "rustix does not wrap this call")]
+pub fn begin_writing_out(file: &File, length: u64) {
+    let (file, length) = (file.as_raw_fd(), length as libc::off64_t);
+    // SAFETY: it takes no pointer. It waits for no write, and so uses up no error.
+    unsafe { libc::sync_file_range(file, 0, length, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 /// Opens a file that is to be read and synced.

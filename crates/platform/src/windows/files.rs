@@ -46,6 +46,9 @@ pub fn sync_file(path: impl AsRef<Path>) -> io::Result<()> {
     open_to_sync(path)?.sync_data()
 }
 
+/// The system does that by itself, within a second.
+pub fn begin_writing_out(_: &File, _: u64) {}
+
 pub fn open_to_sync(path: impl AsRef<Path>) -> io::Result<File> {
     File::options().read(true).write(true).open(path)
 }

@@ -21,7 +21,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use siding_disk::{Error, Result, check_scratch_room};
-use siding_platform::files::{FileExt, is_bad_sector, sync_directory};
+use siding_platform::files::{FileExt, begin_writing_out, is_bad_sector, sync_directory};
+
+/// A file goes to the disk in stretches of this length, as it is written. If all were left to its sync, every commit's own
+/// sync would wait behind a whole layer.
+const STRETCH_BYTES: u64 = 1 << 20;
 
 /// How far RocksDB had come.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -175,7 +179,12 @@ pub(crate) struct SegmentFile {
 impl SegmentFile {
     pub(crate) fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
         check_scratch_room(&self.folder.rows, offset, bytes.len())?;
-        Ok(self.file.write_all_at(bytes, offset)?)
+        self.file.write_all_at(bytes, offset)?;
+        let stretches = (offset + bytes.len() as u64) / STRETCH_BYTES;
+        if stretches > offset / STRETCH_BYTES {
+            begin_writing_out(&self.file, stretches * STRETCH_BYTES);
+        }
+        Ok(())
     }
 
     pub(crate) fn sync(&self) -> Result<()> {

@@ -13,6 +13,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{self, SyncSender};
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -43,6 +44,8 @@ use crate::write::round::Round;
 const GROUP_ROWS_MAX: usize = 1000;
 /// A merge is rehearsed this often at most, or commits that keep writing its rows would starve it.
 const REHEARSALS_MAX: usize = 6;
+/// A group that takes longer says in the debug log where the time went.
+const SLOW_GROUP: Duration = Duration::from_millis(10);
 
 /// A commit or a merge that is to join a group.
 pub(crate) struct Request {
@@ -201,7 +204,9 @@ fn write_together(
     may_be_written: &mut bool,
 ) -> Result<Vec<Outcome>> {
     let shared = &*pipeline.shared;
+    let began = Instant::now();
     let mut lock = shared.commit_lock.lock();
+    let locked_in = began.elapsed();
     let now = shared.snapshot();
     let mut group = Group::new(pipeline, &now, common_origin(shared, requests, &now)?);
     let mut outcomes = Vec::new();
@@ -224,11 +229,16 @@ fn write_together(
         receipt.lacks_history = ready.lacks_history;
     }
     *may_be_written = true;
+    let prepared_in = began.elapsed();
     let written = shared.engine.write(ready.writes);
     *may_be_written = !matches!(written, Err(Error::DiskFull));
     pipeline.conclude(ready.pending, written)?;
     lock.written.add(Size::Small, &ready.rows);
     pipeline.install(&lock, ready.facts, ready.heads);
+    let took = began.elapsed();
+    if took > SLOW_GROUP {
+        tracing::debug!(?locked_in, ?prepared_in, ?took, "a group commit was slow");
+    }
     Ok(outcomes)
 }
 
