@@ -26,6 +26,9 @@ use siding_platform::files::{FileExt, begin_writing_out, is_bad_sector, sync_dir
 /// A file goes to the disk in stretches of this length, as it is written. If all were left to its sync, every commit's own
 /// sync would wait behind a whole layer.
 const STRETCH_BYTES: u64 = 1 << 20;
+/// Closing a deleted file frees it, which takes 12 ms for a whole segment. Its last reader may be a commit, so a larger one
+/// than this is closed on a thread of its own.
+const QUICK_BYTES_MAX: u64 = 8 << 20;
 
 /// How far RocksDB had come.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -142,7 +145,7 @@ impl SegmentFolder {
             number: name.number,
             moment: Mutex::new(name.moment),
             folder: self.clone(),
-            file,
+            file: Some(file),
             is_kept: AtomicBool::new(is_kept),
         })
     }
@@ -172,27 +175,32 @@ pub(crate) struct SegmentFile {
     pub(crate) number: u64,
     moment: Mutex<Option<Moment>>,
     folder: Arc<SegmentFolder>,
-    file: File,
+    /// `None` only while this is dropped.
+    file: Option<File>,
     is_kept: AtomicBool,
 }
 
 impl SegmentFile {
+    fn file(&self) -> &File {
+        self.file.as_ref().expect("it is open until it is dropped")
+    }
+
     pub(crate) fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
         check_scratch_room(&self.folder.rows, offset, bytes.len())?;
-        self.file.write_all_at(bytes, offset)?;
+        self.file().write_all_at(bytes, offset)?;
         let stretches = (offset + bytes.len() as u64) / STRETCH_BYTES;
         if stretches > offset / STRETCH_BYTES {
-            begin_writing_out(&self.file, stretches * STRETCH_BYTES);
+            begin_writing_out(self.file(), stretches * STRETCH_BYTES);
         }
         Ok(())
     }
 
     pub(crate) fn sync(&self) -> Result<()> {
-        Ok(self.file.sync_data()?)
+        Ok(self.file().sync_data()?)
     }
 
     pub(crate) fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<()> {
-        let read = self.file.read_exact_at(bytes, offset);
+        let read = self.file().read_exact_at(bytes, offset);
         read.map_err(|error| reading_failure(&self.path(), error))
     }
 
@@ -249,6 +257,11 @@ impl Drop for SegmentFile {
         if !*self.is_kept.get_mut() {
             // If this fails, the next start deletes it.
             _ = fs::remove_file(self.path());
+            let is_large = |file: &File| file.metadata().is_ok_and(|it| it.len() > QUICK_BYTES_MAX);
+            if let Some(file) = self.file.take().filter(is_large) {
+                // If there is no thread to be had, it is closed here.
+                _ = std::thread::Builder::new().spawn(|| drop(file));
+            }
         }
     }
 }
