@@ -12,6 +12,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Benchmark runs before 0.4.0](benchmark-runs.md)
 - [What Harrowgate's full size showed](scale.md)
 - [What a row costs a depot](depot-throughput.md)
+- [A depot's commits during a rush, and the work that follows a merge](depot-work.md)
 - [A week for 75 tablets in 60 seconds](week-end.md)
 - [The CPU of merging](merge-cpu.md)
 - [Compaction in a burst, and a short way for plain rows](merge-bursts.md)

@@ -8,7 +8,6 @@ use crate::moves::borders::MovedHeads;
 use crate::read::snapshot::Facts;
 use crate::rocks::engine::Writes;
 use crate::rocks::health::room_for;
-use crate::rocks::tuning::Room;
 use crate::segments::rewrite::{BUSY_LAYERS, Pass, Passes, Step, pass_over};
 use crate::shared::CommitLock;
 use crate::store::Store;
@@ -17,8 +16,6 @@ use crate::store::Store;
 const LAYERS_MAX: usize = 2 * BUSY_LAYERS;
 /// On a tight disk, a change waits this long for another thread's step of rewriting.
 const STEP_PATIENCE: Duration = Duration::from_millis(200);
-/// Rewriting cannot wait on a tight disk once the layers above the lowest come to this part of what is free.
-const PRESSING_RATIO: u64 = 4;
 
 /// What a call of [`Store::pack_rows`] came to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,10 +119,9 @@ impl Store {
         let upper = layers.layers().iter().skip(1).flatten();
         let upper_bytes: u64 = upper.map(|it| it.listing.bytes).sum();
         drop(layers);
-        let is_pressing = |room: Room| room.is_tight() && room.free / PRESSING_RATIO < upper_bytes;
         let may_rewrite = upper_bytes > 0
             && !engine.health.is_damaged()
-            && is_pressing(room_for(&engine.folder.rows()));
+            && room_for(&engine.folder.rows()).calls_for_rewrite(upper_bytes);
         // A purge can hold the passes for minutes.
         if !may_rewrite || engine.passes.try_lock_for(STEP_PATIENCE).is_none() {
             return Ok(false);
