@@ -204,6 +204,11 @@ impl Network {
         self.local_address
     }
 
+    /// Whether any peer is in reach.
+    pub fn is_connected(&self) -> bool {
+        !self.node.connections().is_empty()
+    }
+
     /// Fails, with a message for the client, while the node is catching up.
     pub fn readiness(&self) -> Result<(), String> {
         if let Some(reason) = &*self.node.breakdown.borrow() {

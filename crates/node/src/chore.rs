@@ -78,12 +78,12 @@ impl Bell {
         self.0.state.lock().is_stopped
     }
 
-    /// Waits until the bell has rung since the last wait, but no longer than `patience`.
-    pub fn wait(&self, patience: Duration) {
+    /// Waits until the bell has rung since the last wait, but no longer than `patience`. Tells whether it has.
+    pub fn wait(&self, patience: Duration) -> bool {
         let mut state = self.0.state.lock();
         let is_quiet = |state: &mut State| !state.has_rung && !state.is_stopped;
         self.0.rung.wait_while_for(&mut state, is_quiet, patience);
-        state.has_rung = false;
+        std::mem::take(&mut state.has_rung)
     }
 
     pub fn pause(&self, time: Duration) {

@@ -85,7 +85,7 @@ impl Parts {
         )?;
         engine.archive_with(backup::archivist(database.clone(), network.clone()));
         password.set_first_login(&engine, &settings.user)?;
-        let packing = packing::start(store)?;
+        let packing = packing::start(store, &network)?;
         let ageing = ageing::start(store, &engine)?;
 
         let server = Server::start(

@@ -35,6 +35,8 @@ pub(crate) struct Tally {
     pub(crate) writes: u64,
     /// Whether the writes of earlier runs have been allowed for.
     pub(crate) has_head_start: bool,
+    /// Whether an idle node has looked at the table in this run.
+    pub(crate) was_surveyed: bool,
     /// Where the next step of a pass starts.
     pub(crate) resume_at: Option<Vec<u8>>,
 }

@@ -143,6 +143,14 @@ impl LooseFilters {
         }
     }
 
+    /// Drops the filter, since most of its rows have ceased to be loose.
+    pub(crate) fn discard(&self) {
+        let mut state = self.0.lock();
+        if matches!(*state, State::InUse(..)) {
+            *state = State::default();
+        }
+    }
+
     /// Takes in a write that RocksDB may have applied, and that no snapshot shows yet.
     pub(crate) fn note(&self, changes: &LooseChanges) {
         if changes.count == 0 {

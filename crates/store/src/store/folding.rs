@@ -2,9 +2,11 @@
 //!
 //! A table is folded once the loose keys written to it come to one for each 32 rows, so the work is in proportion to the
 //! writes. Its loose rows are published again, unchanged, as a large change. Commits go on meanwhile.
+//!
+//! A loose row costs a resync several times what one in a segment does. So an idle tablet folds sooner ([`Store::prepare_resync`]).
 
-use siding_crdt::TableId;
-use siding_disk::Result;
+use siding_crdt::{ScopeSet, TableId};
+use siding_disk::{Result, is_nearly_full};
 
 use crate::input::terms::Terms;
 use crate::keys::{self, Sink, prefix_end};
@@ -20,21 +22,73 @@ use crate::write::staged::Spool;
 
 /// A table is due after one loose write for this many of its rows.
 const ROWS_FOR_EACH_WRITE: u64 = 32;
+/// The same on an idle tablet.
+const ROWS_FOR_EACH_IDLE_WRITE: u64 = 256;
 /// Of the node's memory. A key takes 16 while a filter is made, and about 4 afterwards.
 const BYTES_FOR_EACH_FILTERED_KEY: usize = 256;
 
 impl Store {
+    /// Takes one step of the work that makes the next resync cheaper, and tells whether there was one. It is for a node that
+    /// has nothing else to do. One that holds every scope is seldom away, and has none.
+    pub fn prepare_resync(&self) -> Result<bool> {
+        let engine = &self.shared.engine;
+        let may_work = *self.snapshot().holdings() != ScopeSet::Everything
+            && !engine.health.is_damaged()
+            && !self.is_merging_backlogs()
+            && !is_nearly_full(self.folder());
+        if !may_work {
+            return Ok(false);
+        }
+        if engine.has_room_for_files()?
+            && let Some(table) = self.table_due_when_idle()
+        {
+            self.make_room_for_layer();
+            if self.fold_step(table)? {
+                engine.loose_filters.discard();
+            }
+            return Ok(true);
+        }
+        // A resync begins by sending, which has no merge to pay for a filter.
+        let rows = self.snapshot().facts().row_counts.values().sum::<u64>();
+        let has_made_filter = self.provide_loose_filter((rows / ROWS_FOR_EACH_WRITE) as usize);
+        if has_made_filter {
+            self.shared.announce();
+        }
+        Ok(has_made_filter)
+    }
+
+    /// Tallies are not stored, so each table of some size is due once in a run.
+    fn table_due_when_idle(&self) -> Option<TableId> {
+        let (snapshot, least) = (self.snapshot(), self.shared.options.small_rows as u64);
+        let mut tallies = self.shared.engine.backlog.0.lock();
+        for (table, rows) in snapshot.facts().row_counts.range(TableId::FIRST_USER..) {
+            if *rows <= least {
+                continue;
+            }
+            let tally = tallies.entry(*table).or_default();
+            let is_unknown = !std::mem::replace(&mut tally.was_surveyed, true);
+            let due_at = (rows / ROWS_FOR_EACH_IDLE_WRITE).max(least);
+            if is_unknown || tally.writes > due_at || tally.resume_at.is_some() {
+                tally.has_head_start = true;
+                return Some(*table);
+            }
+        }
+        None
+    }
+
     /// Spares a merge of so many `rows`, and those that follow, asking RocksDB for the rows that are not loose.
-    pub(super) fn provide_loose_filter(&self, rows: usize) {
+    /// Tells whether it has made a filter.
+    pub(super) fn provide_loose_filter(&self, rows: usize) -> bool {
         let Shared {
             engine, options, ..
         } = &*self.shared;
         let keys_max = options.cache_bytes / BYTES_FOR_EACH_FILTERED_KEY;
-        if rows > options.small_rows * 4
-            && (engine.loose_filters).provide(&engine.db, rows, keys_max)
-        {
+        let is_made = rows > options.small_rows * 4
+            && (engine.loose_filters).provide(&engine.db, rows, keys_max);
+        if is_made {
             self.renew_snapshot(&self.shared.commit_lock.lock());
         }
+        is_made
     }
 
     pub(super) fn table_due_for_folding(&self) -> Option<TableId> {
@@ -55,8 +109,8 @@ impl Store {
         None
     }
 
-    /// Folds the next loose rows of `table`.
-    pub(super) fn fold_step(&self, table: TableId) -> Result<()> {
+    /// Folds the next loose rows of `table`, unless it has few. Tells whether it has.
+    pub(super) fn fold_step(&self, table: TableId) -> Result<bool> {
         let tallies = &self.shared.engine.backlog.0;
         let resume_at = {
             let mut tallies = tallies.lock();
@@ -73,11 +127,11 @@ impl Store {
         if resume_at.is_none()
             && !self.has_loose_rows(&prefix, &end, self.shared.options.small_rows)?
         {
-            return Ok(());
+            return Ok(false);
         }
         let resume_at = self.fold(resume_at.as_deref().unwrap_or(&prefix), &end)?;
         tallies.lock().entry(table).or_default().resume_at = resume_at;
-        Ok(())
+        Ok(true)
     }
 
     /// Folds every loose row that can be, for as long as it `may_go_on`. Tells whether it has finished.

@@ -417,3 +417,27 @@ fn layers_stay_few_even_if_nothing_rewrites_them_in_the_background() {
     model.set(&keys, LEFT, 149);
     model.assert_shown_by(&node);
 }
+
+#[test]
+fn an_idle_tablet_folds_what_an_earlier_run_left_loose_and_then_has_nothing_to_do() {
+    let node = Node::new(ScopeSet::only([]), 64);
+    let mut keys = node.insert(Location::GLOBAL, 12_000);
+    for _ in 0..5 {
+        keys.extend(node.insert(Location::GLOBAL, 50));
+    }
+    node.delete(keys[7]);
+    let (rows, node) = (node.rows(), node.restart());
+    pack_all(&node);
+    let before = keys_in_a_scan(&node);
+
+    while node.store.prepare_resync().unwrap() {}
+    assert!(keys_in_a_scan(&node) + 200 < before);
+    assert_eq!(node.rows(), rows);
+
+    // The filter that it has made must hear of this row.
+    node.set(&keys[..1], LEFT, 77);
+    assert!(!node.store.prepare_resync().unwrap());
+    let changed = node.store.snapshot().documents(&keys[..1]).unwrap().next();
+    assert_eq!(number(&changed.unwrap().unwrap(), LEFT), 77);
+    node.assert_sound();
+}
