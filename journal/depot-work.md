@@ -22,6 +22,30 @@ Deleting those files took 10 to 34 ms each, and a segment is deleted by its last
 **Rewriting on a tight disk** began as soon as less than twice the folder was free, and each merge then waited for a step of it. A depot with 11 GB free would have rewritten its layers all through a rush, to free a few hundred megabytes.
 It now also takes upper layers that come to a quarter of what is free beyond 2 GB. That was reasoned, and not timed. Without the 2 GB, a test on a disk of 60 MB had an update fail.
 
+## Loose rows, and compaction in the middle of a burst
+
+These runs are `week-end --tablets 8 --scale 0.4` with one region, in memory: each tablet merges 840,000 rows into 1.6M. The odd tablets ran the old program and the even ones the new. Rows were not checked.
+
+**A tablet came back with 59,000 loose rows**, since a table is folded only after 4,096 writes or one for each 32 rows. It read them from RocksDB to send them, and had no filter yet, so it asked for its other rows there too.
+Now a tablet that has been idle for 3 s and reaches no peer folds every table with over 512 loose rows and one write for each 256, and then makes its filter.
+
+| one tablet's reads of rows and graves from RocksDB, in one run each | before | after |
+| --- | --- | --- |
+| look-ups and moves of a cursor | 260,000 | 31,000 |
+| their time, ms | 1,260 | 370 |
+
+Of what is left, 220 ms is for graves that exist. **The work has been moved and not removed**: those tablets spent 0.3 s more before the clock started. One that is switched on in reach of its depot gains nothing.
+
+**At first that lost**, by 22.5 µs a row until quiet against 21.9. The fold's deletions were still in the memtable, the first merge flushed them, and RocksDB compacts such a file whatever the pace.
+A file of 0.6 MB thus had all 100 MB rewritten, for 3.1 s, while the tablet merged. Expired cuts had done the same before ([merge-passes.md](merge-passes.md)), and any deletion just before a return could.
+So a burst now turns compaction off altogether, until its files are due to be gathered.
+
+| µs a row, the mean of four tablets | old | folded when idle | and compaction off |
+| --- | --- | --- | --- |
+| without the background threads | 17.0, 17.2 | 16.8 | 16.6 |
+| compaction | 1.8, 1.8 | 2.8 | 1.7 |
+| until quiet | 21.9, 22.2 | 22.5 | 21.3 |
+
 ## Wrong guesses
 
 - That rewriting on a tight disk caused the stalls. The runs were of a build from before it.

@@ -162,8 +162,8 @@ impl Cutter {
         }
     }
 
-    /// The expired cuts to remove now. RocksDB compacts a file of deletions at once, and with it all that a burst of merges has
-    /// piled up. So during one they stay, unless they come to the limit themselves.
+    /// The expired cuts to remove now. A burst of merges needs the cores, and compacts nothing.
+    /// So during one they stay, unless they come to the limit themselves.
     pub(crate) fn take_removable(
         &mut self,
         is_in_burst: bool,

@@ -61,6 +61,8 @@ impl Pile {
                 newest,
                 present,
             }
+        } else if present < files {
+            Pace::Held { files }
         } else {
             Pace::Deferred { files }
         }
@@ -142,6 +144,13 @@ impl Burst {
     fn watch(&self, engine: &Engine) {
         let mut state = self.state.lock();
         while !state.is_closing {
+            // Commits leave files too, and one merge can take minutes.
+            if let Pace::Held { files } = state.pace
+                && engine.level_0_files() >= files
+            {
+                state.pace = Pace::Deferred { files };
+                engine.set_pace(state.pace);
+            }
             match state.last_activity.filter(|_| state.running_merges == 0) {
                 Some(last) if last.elapsed() >= LULL => {
                     (state.pace, state.pile) = Default::default();
@@ -149,7 +158,7 @@ impl Burst {
                     return;
                 }
                 Some(last) => _ = self.changed.wait_until(&mut state, last + LULL),
-                None => self.changed.wait(&mut state),
+                None => _ = self.changed.wait_for(&mut state, LULL),
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -131,6 +131,8 @@ pub(crate) struct Engine {
     files_put_off: AtomicU64,
     /// The most that it has waited for, until it has caught up with those.
     files_tolerated: AtomicU64,
+    /// Whether the pace may have turned compaction off.
+    may_be_held: AtomicBool,
     retry: Mutex<Retry>,
     /// Held while everything is compacted (`full_compaction.rs`).
     pub(super) full_compaction: Mutex<()>,
@@ -256,6 +258,7 @@ impl Engine {
             file_bytes: AtomicU64::new(room.file_bytes()),
             files_put_off,
             files_tolerated: AtomicU64::new(0),
+            may_be_held: AtomicBool::new(false),
             retry: Mutex::default(),
             full_compaction: Mutex::default(),
             folder,
@@ -503,6 +506,9 @@ impl Engine {
     /// It also lets go of the files that idle readers keep.
     pub(crate) fn look_at_room(&self) {
         self.parking.close_all();
+        if self.may_be_held.load(Ordering::Relaxed) && !self.is_compaction_deferred() {
+            self.set_pace(Pace::Usual);
+        }
         let room = room_for(self.db.path());
         if self.health.note_room(room) {
             tracing::warn!(
@@ -565,13 +571,19 @@ impl Engine {
             .store(pace.files_put_off(), Ordering::Relaxed);
         self.files_tolerated
             .fetch_max(pace.files_put_off(), Ordering::Relaxed);
-        // This fails only on a bad disk, where compaction cannot run anyway.
-        _ = self.db.set_options(
-            &pace
-                .options()
-                .each_ref()
-                .map(|(name, value)| (*name, &value[..])),
-        );
+        let options = pace.options();
+        let mut options = Vec::from_iter(options.iter().map(|(name, value)| (*name, &value[..])));
+        // Damage keeps compaction off too, and none may be found between the look and the call.
+        let _findings = self.findings.lock();
+        let is_held = matches!(pace, Pace::Held { .. });
+        if self.may_be_held.fetch_or(is_held, Ordering::Relaxed) || is_held {
+            let is_off = is_held || self.health.is_damaged() || self.folder.is_twin();
+            options.push(("disable_auto_compactions", if is_off { "true" } else { "false" }));
+        }
+        // This fails only on a bad disk, where compaction cannot run anyway. A later look at the room tries again.
+        if self.db.set_options(&options).is_ok() {
+            self.may_be_held.store(is_held, Ordering::Relaxed);
+        }
     }
 
     /// Whether files are piling up, or being compacted. Reads are slower until that is over.

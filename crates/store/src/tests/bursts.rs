@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use siding_disk::Error;
+
 use crate::keys;
 use crate::rocks::deferred_compaction::{GATHERED_MERGES, HUGE_ROWS};
-use crate::rocks::engine::Engine;
+use crate::rocks::engine::{Engine, Writes};
 use crate::rocks::tuning::{Metadata, Pace};
 use crate::{
     ColumnId, FleetId, Location, Options, RowKey, ScopeId, ScopeSet, Store, TableId, Unindexed,
@@ -75,7 +77,37 @@ fn a_latecomer_does_not_wait_for_the_files_of_a_burst_that_has_ended() {
     assert_eq!(engine.level_0_files_max(), usual);
 }
 
-/// RocksDB compacts a file of deletions at once, and with it all that the burst has piled up.
+#[test]
+fn a_file_of_deletions_waits_for_the_end_of_a_burst_and_then_for_that_of_damage() {
+    for is_damaged in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path(), Options::default(), Arc::new(Unindexed)).unwrap();
+        let engine = &store.shared.engine;
+        let has_deletions = || {
+            let files = engine.db.live_files().unwrap();
+            files.iter().any(|it| it.num_deletions >= 50_000)
+        };
+        let settle = || engine.db.wait_for_compact(&Default::default()).unwrap();
+        ingest(engine, 50_000);
+        engine.set_pace(Pace::Held { files: 100 });
+        let mut writes = Writes::default();
+        for number in 0..50_000u32 {
+            writes.delete_key(&keys::prefixed(keys::LOCAL, &number.to_be_bytes()));
+        }
+        engine.write(writes).unwrap();
+        engine.flush().unwrap();
+        settle();
+        assert!(has_deletions());
+
+        if is_damaged {
+            engine.note(Error::damaged("a test"));
+        }
+        engine.set_pace(Pace::Usual);
+        settle();
+        assert_eq!(has_deletions(), is_damaged);
+    }
+}
+
 #[test]
 fn cuts_that_expire_in_a_burst_leave_their_cells_until_it_ends() {
     const ROWS: usize = 30_000;
