@@ -23,7 +23,10 @@ pub fn start(store: &Arc<Store>, network: &Arc<Network>) -> Result<Chore> {
     Chore::follow_changes("packing", store, move |store, bell| {
         while !bell.is_stopped() {
             if !bell.wait(IDLE) {
-                while !bell.is_stopped() && is_away() && report(store.prepare_resync()) == Some(true) {}
+                while !bell.is_stopped()
+                    && is_away()
+                    && report(store.prepare_resync()) == Some(true)
+                {}
                 bell.wait(Duration::MAX);
             }
             bell.pause(PAUSE);

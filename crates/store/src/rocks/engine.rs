@@ -578,7 +578,10 @@ impl Engine {
         let is_held = matches!(pace, Pace::Held { .. });
         if self.may_be_held.fetch_or(is_held, Ordering::Relaxed) || is_held {
             let is_off = is_held || self.health.is_damaged() || self.folder.is_twin();
-            options.push(("disable_auto_compactions", if is_off { "true" } else { "false" }));
+            options.push((
+                "disable_auto_compactions",
+                if is_off { "true" } else { "false" },
+            ));
         }
         // This fails only on a bad disk, where compaction cannot run anyway. A later look at the room tries again.
         if self.db.set_options(&options).is_ok() {

@@ -428,10 +428,17 @@ fn an_idle_tablet_folds_what_an_earlier_run_left_loose_and_then_has_nothing_to_d
     node.delete(keys[7]);
     let (rows, node) = (node.rows(), node.restart());
     pack_all(&node);
-    let before = keys_in_a_scan(&node);
+    let is_last_row_packed = || {
+        let (mut reader, mut is_packed) = (node.store.snapshot().row_reader(TABLE), false);
+        while let Some((_, row)) = reader.next_row().unwrap() {
+            is_packed = matches!(row, StoredRow::Packed(_));
+        }
+        is_packed
+    };
+    assert!(!is_last_row_packed());
 
     while node.store.prepare_resync().unwrap() {}
-    assert!(keys_in_a_scan(&node) + 200 < before);
+    assert!(is_last_row_packed());
     assert_eq!(node.rows(), rows);
 
     // The filter that it has made must hear of this row.

@@ -900,6 +900,8 @@ fn a_child_comes_back_from_a_move_that_has_lost_in_a_merge_of_any_size() {
         loser.pull(&node);
         loser.relocate(parent, Location::of(away));
         loser.insert(Location::of(away), other_rows);
+        // Within one millisecond, either move could win.
+        std::thread::sleep(std::time::Duration::from_millis(2));
         node.relocate(parent, child_of(grandparent, home));
 
         node.pull(&loser);
