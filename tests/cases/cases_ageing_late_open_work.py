@@ -1,6 +1,6 @@
 """Open work that the head office had not seen when it cut the period off."""
 from cases_ageing_open_work import ROWS, RULES, SCHEMA, work
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_ageing import Calendar
 from steps_sync import comes_to, leave
 
@@ -73,7 +73,6 @@ def work_that_was_opened_offline_stays_while_the_head_office_carries_it_too(f):
     all_agree(f, office, *others, rows=("19", "19", "9", "19", "19"))
 
 
-@expected_failure
 @case("wrong", "BALLAST-1")
 def open_work_stays_that_only_a_regional_depot_had_at_the_cut_off(f):
     """The head office has not heard from the region for seven weeks. The cut-off reaches the region, and the link fails again."""

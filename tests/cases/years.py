@@ -85,12 +85,17 @@ class Years:
     def work_offline(self, week: int) -> Figures:
         for tablet in self.tablets:
             tablet.cut()
-        for _ in range(self.days):
+            # Or each of its starts would wait 1.5 s for its depot. The week's last does.
+            tablet.rows("SELECT siding.set_sync_mode('paused')")
+        for day in range(1, self.days + 1):
             before = cpu_ms(self.tablets[0])
             for tablet in self.tablets:
                 with connect(tablet.port) as conn:
                     self.work.day(conn, tablet.scopes[0], week, self.clock.now(), self.rows // 2 // self.days)
             spent = cpu_ms(self.tablets[0]) - before
+            if day == self.days:
+                for tablet in self.tablets:
+                    tablet.rows("SELECT siding.set_sync_mode('all')")
             list(self.pool.map(Node.stop, self.tablets))
             self.clock.set_ahead(1)
             list(self.pool.map(Node.start, self.tablets))
@@ -190,7 +195,7 @@ def main() -> int:
     parser.add_argument("--bin", default="target/release/siding", help="siding-lab must be beside it")
     parser.add_argument("--weeks", type=int, default=260)
     parser.add_argument("--rows", type=int, default=1000, help="how many a crew adds in a week")
-    parser.add_argument("--days", type=int, default=5, choices=range(1, 8), help="the working days of a week; each one's restart waits 1.5 s for peers")
+    parser.add_argument("--days", type=int, default=5, choices=range(1, 8), help="the working days of a week, each of which ends with a restart")
     parser.add_argument("--earlier-rows", type=int, default=0, help="how many each tablet has before the first rule; by default the rules come first")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--record", type=Path, help="a file to which each week's figures are added, as a line of JSON")

@@ -22,7 +22,7 @@
 //!
 //! An answer is in its region, so that it costs the other crews nothing. It is not signed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,29 @@ pub struct Progress {
     closings: Vec<(Week, i64)>,
     /// The tablets that had not answered for `cut_off`. They are sent nothing more of the periods up to there.
     pub overdue: BTreeSet<NodeId>,
+    pub heard: Heard,
+}
+
+/// For each holder of a region, the time up to which the head office had its work there when it last cut periods off. It has
+/// carried none of the later rows, so the tablets do. Times are in microseconds since 1970.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Heard(BTreeMap<[u8; 4], u64>);
+
+impl Heard {
+    /// `None` if it had none of that work.
+    pub fn until(&self, node: NodeId) -> Option<u64> {
+        self.0.get(&Self::key(node)).copied()
+    }
+
+    pub fn insert(&mut self, node: NodeId, until: u64) {
+        let known = self.0.entry(Self::key(node)).or_insert(until);
+        *known = until.min(*known);
+    }
+
+    /// Every tablet is sent every region's progress each week. Two nodes that share a key share the earlier time.
+    fn key(node: NodeId) -> [u8; 4] {
+        *node.0.first_chunk().expect("a key has 32 bytes")
+    }
 }
 
 /// A tablet's word that it writes no more in a region's periods up to `closed`.
@@ -142,6 +165,11 @@ impl Calendar {
 }
 
 impl Progress {
+    /// In folder 12, one may end before `heard`.
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        decode(bytes).or_else(|| decode(&[bytes, &[0]].concat()))
+    }
+
     /// Every period up to that of this week has left.
     pub(crate) fn as_of(now: i64) -> Self {
         Self {
@@ -189,6 +217,7 @@ impl Progress {
 pub(crate) struct Holdings {
     pub due: ScopeSet,
     pub readable: ScopeSet,
+    pub heard: BTreeMap<ScopeId, Heard>,
 }
 
 impl Roster {
@@ -222,7 +251,10 @@ impl Roster {
                 _ => opened.push(first..=last),
             }
         }
-        let usual = row.value(PROGRESS).and_then(decode).unwrap_or_default();
+        let usual = row
+            .value(PROGRESS)
+            .and_then(Progress::decode)
+            .unwrap_or_default();
         Ok(beginning.map(|beginning| Calendar {
             opened,
             usual,
@@ -237,7 +269,7 @@ impl Roster {
         let stated = self
             .document(region_row(scope))?
             .value(PROGRESS)
-            .and_then(decode);
+            .and_then(Progress::decode);
         Ok(stated.unwrap_or_else(|| calendar.usual.clone()))
     }
 
@@ -272,17 +304,24 @@ impl Roster {
     ) -> Result<Holdings> {
         let Some(calendar) = calendar else {
             let (due, readable) = (regions.clone(), regions.clone());
-            return Ok(Holdings { due, readable });
+            return Ok(Holdings {
+                due,
+                readable,
+                heard: BTreeMap::new(),
+            });
         };
         let Some(tablet) = tablet else {
             let first = |region| Ok(self.progress(calendar, region)?.dropped.plus(1));
             return Ok(Holdings {
                 due: calendar.expand(regions, first)?,
                 readable: with_all_periods(Some(calendar), regions.clone())?,
+                heard: BTreeMap::new(),
             });
         };
+        let mut heard = BTreeMap::new();
         let first_readable = |region| {
             let progress = self.progress(calendar, region)?;
+            heard.insert(region, progress.heard);
             let is_overdue = progress.overdue.contains(&tablet);
             Ok(if is_overdue {
                 progress.cut_off.plus(1)
@@ -303,6 +342,7 @@ impl Roster {
         Ok(Holdings {
             due: self.with_present_periods(regions)?,
             readable,
+            heard,
         })
     }
 }

@@ -48,7 +48,7 @@ mod tests;
 mod wipe;
 
 pub use admission::{Admitted, Credential, Refusal};
-pub use calendar::{Answer, CALENDAR, Calendar, Progress};
+pub use calendar::{Answer, CALENDAR, Calendar, Heard, Progress};
 pub use calendar_keeping::QUARTER;
 pub use certificate::Witness;
 pub use depot::{CopyPolicy, Depot, DepotState, StatedPolicy};

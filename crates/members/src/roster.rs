@@ -14,7 +14,7 @@ use siding_store::{
 
 use crate::admission::Enrolment;
 use crate::bookings::usable_slot;
-use crate::calendar::{CALENDAR, with_all_periods};
+use crate::calendar::{CALENDAR, Heard, with_all_periods};
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
 use crate::depot::{Depot, DepotState, StatedPolicy};
 use crate::lapse::{Relinquishment, Standing};
@@ -56,6 +56,8 @@ pub struct Member {
     pub holdings: ScopeSet,
     /// Those, and the periods that it may catch up in before it drops them.
     pub readable: ScopeSet,
+    /// For a tablet: what the head office had of each of its regions at the last cut-off there.
+    pub heard: BTreeMap<ScopeId, Heard>,
     /// Where its right to write never lapses: `placeable`, or else `scopes` with all of their periods.
     pub lasting: ScopeSet,
     /// Every scope that the node ever had. It may still have writes there to deliver.
@@ -426,6 +428,7 @@ impl Roster {
             placeable: has_placed.then(|| lasting.clone()),
             holdings: holdings.due,
             readable: holdings.readable,
+            heard: holdings.heard,
             lasting,
             scopes,
             depot: depot.map(Arc::new),

@@ -504,9 +504,9 @@ impl Network {
         self.node.clock_lag()
     }
 
-    /// Says how this node, if it is a tablet, keeps its own open work out of the periods that it lets go. It lets none go until then.
-    pub fn carry_own_inserts_by(&self, carry: crate::fleet::leaving::CarryOwnInserts) {
-        _ = self.node.authority.leaving.carry_own_inserts.set(carry);
+    /// Says how this node, if it is a tablet, keeps unheard open work out of the periods that it lets go. It lets none go until then.
+    pub fn carry_unheard_by(&self, carry: crate::fleet::leaving::CarryUnheard) {
+        _ = self.node.authority.leaving.carry_unheard.set(carry);
         self.node.wakers.review.notify_one();
     }
 

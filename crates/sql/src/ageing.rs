@@ -10,9 +10,9 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use siding_members::{Calendar, Level, Progress, Roster, listed};
+use siding_members::{Calendar, Heard, Level, Progress, Roster, listed};
 use siding_net::{Effort, heads_in};
-use siding_store::{BlobId, Dependency, NodeId, ScopeId, ScopeSet, Snapshot, Week};
+use siding_store::{BlobId, Dependency, NodeId, ScopeId, ScopeSet, Snapshot, Week, WriterId};
 use siding_tables::{Catalog, Database, from_members, from_store};
 use siding_values::{Error, Result};
 
@@ -80,15 +80,15 @@ pub(crate) struct Outlook<'a> {
 
 pub(crate) fn start(engine: &Engine) {
     let database = std::sync::Arc::downgrade(&engine.database);
-    let carry = move |periods: &BTreeSet<ScopeId>, since| {
+    let carry = move |periods: &BTreeSet<ScopeId>, heard: &dyn Fn(ScopeId, NodeId) -> u64| {
         if let Some(Err(error)) = database
             .upgrade()
-            .map(|it| it.carry_own_inserts(periods, since))
+            .map(|it| it.carry_unheard(periods, heard))
         {
-            tracing::warn!(%error, hint = "the head office brings it back", "could not keep this tablet's open work as its period leaves");
+            tracing::warn!(%error, hint = "the head office brings it back", "could not keep open work on this tablet as its period leaves");
         }
     };
-    engine.network.carry_own_inserts_by(Box::new(carry));
+    engine.network.carry_unheard_by(Box::new(carry));
 }
 
 impl Engine {
@@ -351,6 +351,32 @@ impl<'a> Outlook<'a> {
         Ok(progress.cutting_off(self.now, &answers, |node| self.can_answer(node)))
     }
 
+    /// What this node has of the work in `region`, whose periods it has just looked through. That begins from `progress`.
+    fn heard(&self, region: ScopeId, progress: &Progress) -> Result<Heard> {
+        let mut latest = BTreeMap::<NodeId, u64>::new();
+        for period in self.periods(region, progress.cut_off, self.calendar.last_opened()) {
+            for found in self.stored.heads(period, WriterId::MIN..=WriterId::MAX) {
+                let (_, head) = found.map_err(from_store)?;
+                let time = latest.entry(head.origin.node).or_default();
+                *time = head.latest.max(*time);
+            }
+        }
+        // To carry rows was a later write there.
+        let store = self.engine.database.store();
+        latest.insert(store.node(), (store.options().clock)());
+
+        let tablets = self.tablets.get(&region).into_iter().flatten();
+        let depots = self.depots.iter().filter(|it| it.1.contains(region));
+        let mut heard = Heard::default();
+        for &node in tablets.chain(depots.map(|it| &it.0)) {
+            let time = latest.get(&node).copied().filter(|it| *it > 0);
+            if let Some(time) = time.or(progress.heard.until(node)) {
+                heard.insert(node, time);
+            }
+        }
+        Ok(heard)
+    }
+
     /// How far each of the region's tablets has answered.
     fn answers(&self, progress: &Progress) -> Result<Vec<(NodeId, Week)>> {
         let Some((region, tablets)) = progress
@@ -428,13 +454,14 @@ impl Pass<'_> {
                 self.waits.on_tablets.insert(region);
             }
         }
-        if let Some(next) = outlook.cutting_off(&progress)? {
+        if let Some(mut next) = outlook.cutting_off(&progress)? {
             let periods = outlook.periods(region, progress.cut_off, next.cut_off);
             // The answers have come with late work, which may need more rows. To carry those is a write in these periods too.
             if self.is_safe(&periods)?
                 && (!database.carry_from(&periods, Some(next.cut_off))?
                     || self.is_safe(&periods)?)
             {
+                next.heard = outlook.heard(region, &progress)?;
                 progress = next;
             } else {
                 self.waits.on_tablets.insert(region);

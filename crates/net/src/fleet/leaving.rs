@@ -9,17 +9,19 @@
 //! Nothing lingers on a tablet that is overdue. Nor does it once a batch has been held back for a while with no depot in reach that
 //! could send the rest: its sender may be a mate that has dropped the period. But a tablet that reaches no depot goes on
 //! showing its periods while it has work there that no depot has, since that may be open work which nobody else can carry.
-//! Once it hears a depot, it carries such work itself before it hides anything.
+//! Before it hides anything, it carries the open work that the head office had not [heard](Heard) of at the cut-off.
 
-use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_members::{Calendar, Member, Roster};
-use siding_store::{Dependency, NodeId, NodeRole, ScopeId, ScopeSet, Snapshot, Week, WriterId};
+use siding_members::{Calendar, Heard, Member, Roster};
+use siding_store::{
+    Dependency, Fingerprint, NodeId, NodeRole, ScopeId, ScopeSet, Snapshot, Week, WriterId,
+};
 use tokio::time::timeout;
 
 use super::retired_edits::with_retired_edits;
@@ -36,9 +38,6 @@ const HOLD_PATIENCE: Duration = Duration::from_secs(5);
 /// How long `siding.age_now()` waits for a drop.
 const DROP_PATIENCE: Duration = Duration::from_secs(60);
 
-/// A commit's rows have a time that can be this much earlier than the commit's.
-const COMMIT_MICROS: u64 = 10_000_000;
-
 /// What a tablet has decided about its periods in this run.
 #[derive(Default)]
 pub(crate) struct Leaving {
@@ -48,13 +47,12 @@ pub(crate) struct Leaving {
     may_hide: AtomicBool,
     /// Held throughout a review.
     rest: Mutex<Option<Rest>>,
-    /// In microseconds. A depot had this tablet's earlier work, and had told it of every cut-off so far.
-    away_since: AtomicU64,
-    pub carry_own_inserts: OnceLock<CarryOwnInserts>,
+    pub carry_unheard: OnceLock<CarryUnheard>,
 }
 
-/// Takes out of some periods the rows that must stay, and that this node has inserted since a time.
-pub type CarryOwnInserts = Box<dyn Fn(&BTreeSet<ScopeId>, u64) + Send + Sync>;
+/// Takes out of some periods the rows that must stay, and that a node has inserted after the time that is given for it there.
+pub type CarryUnheard =
+    Box<dyn Fn(&BTreeSet<ScopeId>, &dyn Fn(ScopeId, NodeId) -> u64) + Send + Sync>;
 
 #[derive(Default)]
 struct Periods {
@@ -62,8 +60,8 @@ struct Periods {
     let_go: BTreeSet<ScopeId>,
     safe: BTreeSet<ScopeId>,
     has_retired_edits: bool,
-    /// Those from which this node's own inserts have been carried.
-    judged: BTreeSet<ScopeId>,
+    /// Those from which the unheard rows have been carried, each with its heads at the time.
+    judged: BTreeMap<ScopeId, Fingerprint>,
 }
 
 /// A batch is held back.
@@ -71,6 +69,8 @@ struct Hold {
     since: Instant,
     /// What this node may read by the membership that such batches bring, if they bring any.
     readable: Option<ScopeSet>,
+    /// Likewise.
+    heard: BTreeMap<ScopeId, Heard>,
 }
 
 #[derive(Clone, Copy)]
@@ -95,7 +95,12 @@ impl Leaving {
         let (earlier, readable) = (hold.take(), foreseen.map(|it| it.readable.clone()));
         let is_news = earlier.as_ref().and_then(|it| it.readable.as_ref()) != readable.as_ref();
         let since = earlier.map_or_else(Instant::now, |it| it.since);
-        *hold = is_any_held.then_some(Hold { since, readable });
+        let heard = foreseen.map(|it| it.heard.clone()).unwrap_or_default();
+        *hold = is_any_held.then_some(Hold {
+            since,
+            readable,
+            heard,
+        });
         is_news
     }
 
@@ -143,9 +148,6 @@ impl Leaving {
 
 pub(crate) async fn keep_ageing(node: Arc<Node>) {
     let mut reviews = node.wakers.reviewed.subscribe();
-    let unsynced = node.store.unsynced(&|it| node.is_depot(it));
-    let since = unsynced.map_or_else(|| (node.store.options().clock)(), |it| it.oldest_time);
-    (node.authority.leaving.away_since).store(since, Ordering::Relaxed);
     loop {
         let mut may_retry = false;
         if node.store.snapshot().row_count(siding_members::CALENDAR) > 0
@@ -194,11 +196,6 @@ pub(crate) fn age_now(node: &Arc<Node>, is_cancelled: &dyn Fn() -> bool) -> Resu
 fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool> {
     let leaving = &node.authority.leaving;
     let mut rest = leaving.rest.lock();
-    // Before the snapshot is taken, so that it has every cut-off that came with this sync.
-    let now = (node.store.options().clock)();
-    let is_back = hears_depot(node)
-        && is_idle(node)
-        && node.store.unsynced(&|it| node.is_depot(it)).is_none();
     let snapshot = node.store.snapshot();
     let roster = Roster::new(&snapshot);
     let own = node.authority.member(node.id);
@@ -220,7 +217,8 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
     periods.has_retired_edits = !kept.is_empty();
     periods.let_go.retain(|it| past.contains(it));
     periods.safe.retain(|it| past.contains(it));
-    periods.judged.retain(|it| past.contains(it));
+    periods.judged.retain(|it, _| past.contains(it));
+    node.store.set_aged(periods.safe.clone());
     let doubtful = &past - &periods.safe;
     drop(periods);
     let is_salvaging = is_catching_up && snapshot.replacement()? != 0;
@@ -232,10 +230,7 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
         && (is_depot
             || is_salvaging
             || ((hears_depot(node) || !is_undelivered())
-                && carry_own_inserts(node, &past, &snapshot)));
-    if is_back && (may_hide || past.is_empty()) {
-        leaving.away_since.store(now, Ordering::Relaxed);
-    }
+                && carry_unheard(node, &past, &snapshot)?));
     if leaving.may_hide.swap(may_hide, Ordering::Relaxed) != may_hide {
         node.wakers.wake_all();
     }
@@ -288,25 +283,50 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
         .set_writable(leaving.with_lingering(&own, &node.store.snapshot()));
     let is_unchanged = heads_in(&node.store.snapshot(), &doubtful)? == heads;
     if is_unchanged {
-        leaving.periods.lock().safe.extend(doubtful);
+        let safe = &mut leaving.periods.lock().safe;
+        safe.extend(doubtful);
+        node.store.set_aged(safe.clone());
     }
     node.wakers.wake_all();
     Ok(!is_unchanged)
 }
 
 /// Tells whether that has been done for all of the `past` periods, which it cannot be while the node is still starting.
-fn carry_own_inserts(node: &Node, past: &BTreeSet<ScopeId>, snapshot: &Snapshot) -> bool {
+fn carry_unheard(node: &Node, past: &BTreeSet<ScopeId>, snapshot: &Snapshot) -> Result<bool> {
     let leaving = &node.authority.leaving;
-    let Some(carry) = leaving.carry_own_inserts.get() else {
-        return false;
+    let Some(carry) = leaving.carry_unheard.get() else {
+        return Ok(false);
     };
-    let unjudged = &(past - snapshot.hidden_scopes()) - &leaving.periods.lock().judged;
-    if !unjudged.is_empty() {
-        let since = leaving.away_since.load(Ordering::Relaxed);
-        carry(&unjudged, since.saturating_sub(COMMIT_MICROS));
-        leaving.periods.lock().judged.extend(unjudged);
+    // More such rows can come while a period lingers.
+    let mut unjudged = BTreeMap::new();
+    for &period in past.difference(snapshot.hidden_scopes()) {
+        let heads = snapshot.head_summary(period, WriterId::MIN..=WriterId::MAX)?;
+        if leaving.periods.lock().judged.get(&period) != Some(&heads) {
+            unjudged.insert(period, heads);
+        }
     }
-    true
+    if unjudged.is_empty() {
+        return Ok(true);
+    }
+    // The hold is read first: once it has ended, this node's own record has the cut-off that it brought.
+    let foreseen = leaving.hold.lock().as_ref().map(|it| it.heard.clone());
+    let foreseen = foreseen.filter(|it| !it.is_empty());
+    let stored = || node.authority.member(node.id).map(|it| it.heard.clone());
+    let heard = foreseen.or_else(stored).unwrap_or_default();
+    let heard_until = |period: ScopeId, writer: NodeId| {
+        let in_region = heard.iter().find(|it| it.0.shares_region_with(period));
+        let listed = in_region.and_then(|it| it.1.until(writer));
+        listed.unwrap_or_else(|| {
+            // The head office lists only those that still hold the region.
+            let member = node.authority.member(writer);
+            let has_left = member
+                .is_some_and(|it| it.shut_out.is_some() || !it.holdings.has_region_of(period));
+            if has_left { u64::MAX } else { 0 }
+        })
+    };
+    carry(&unjudged.keys().copied().collect(), &heard_until);
+    leaving.periods.lock().judged.extend(unjudged);
+    Ok(true)
 }
 
 fn answer(node: &Node, own: &Member, snapshot: &Snapshot, calendar: &Calendar) -> Result<()> {

@@ -2,8 +2,8 @@
 //!
 //! The commits that write one set of scopes make a *trail*, which is cut into *stretches*. Each peer has a *mark* on a
 //! trail: how much of it that peer was last seen to have. A mark moves on when the peer has applied a snapshot, and moves
-//! back when its heads show that it has lost something. Nothing is ever struck off, so a commit is unsynced again as soon
-//! as the only peer that had it is restored or revoked.
+//! back when its heads show that it has lost something. So a commit is unsynced again as soon as the only peer that had it is
+//! restored or revoked. A trail is *struck off* only with a period that has aged, which has a second copy by then.
 //!
 //! ```text
 //! trail of scope 3   |---------- 900 ----------|-- 40 --|- 2 -|- 1 -|      old stretches are joined
@@ -50,6 +50,8 @@ const TRAIL_SCOPES_MAX: usize = 16;
 /// A cut records the ends of so many trails, those that grew last.
 const CUT_TRAILS_MAX: usize = 16;
 const ANY_SCOPES: Vec<ScopeId> = Vec::new();
+/// An empty trail, whose record keeps the number of the latest commit when others are struck off.
+pub(crate) const NUMBER_KEEPER: TrailName = TrailName::Returned(ScopeId::LOCAL);
 
 /// How far a commit has come. Only other nodes count, even if this one is a depot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +93,26 @@ pub(crate) enum TrailName {
     /// Either of those, once one of its scopes has been given up. No later snapshot shows it, so only a peer's heads
     /// can tell whether the peer has it.
     Closed(usize),
+}
+
+impl TrailName {
+    /// Whether a depot that has one of the `periods` has all of the trail, since it takes a transaction whole.
+    pub(crate) fn goes_with(&self, periods: &BTreeSet<ScopeId>) -> bool {
+        match self {
+            Self::Commits(scopes) => {
+                scopes
+                    .iter()
+                    .filter(|it| periods.contains(it))
+                    .any(|period| {
+                        let is_held_too =
+                            |it: &ScopeId| *it == ScopeId::GLOBAL || it.shares_region_with(*period);
+                        scopes.iter().all(is_held_too)
+                    })
+            }
+            Self::Returned(scope) => periods.contains(scope),
+            Self::Closed(_) => false,
+        }
+    }
 }
 
 /// Commits that follow each other on a trail.
@@ -336,6 +358,8 @@ pub(crate) struct UnsyncedCommits {
     pub(crate) losses: BTreeMap<NodeId, u64>,
     /// How often writes of this node's have come back in this run.
     pub(crate) returns: u64,
+    /// See [`Store::set_aged`](crate::Store::set_aged).
+    pub(crate) aged: BTreeSet<ScopeId>,
 }
 
 impl UnsyncedCommits {

@@ -59,12 +59,20 @@ impl Store {
         self.hide_scopes(&scopes)
     }
 
+    /// Says that these periods leave for good, and that all which this node has there is safe without it. To give them up then
+    /// leaves no record of its own writes there, so nothing piles up over the years.
+    pub fn set_aged(&self, periods: BTreeSet<ScopeId>) {
+        self.pipeline.delivery.lock().aged = periods;
+    }
+
     /// Gives up every scope outside `keep`, with its rows and heads, in one step.
     ///
     /// The caller has made sure that another node has all that `delivered` shows of those scopes. If they hold more by
     /// now, nothing is dropped and the error is [`Error::ScopeChanged`].
     pub fn drop_scopes(&self, keep: &ScopeSet, delivered: &Snapshot) -> Result<()> {
-        self.close_trails(keep)?;
+        let mut aged = self.pipeline.delivery.lock().aged.clone();
+        aged.retain(|period| !keep.contains(*period));
+        self.close_trails(keep, &aged)?;
         let mut publisher = Publisher::begin(&self.pipeline, Size::Large);
         let basis = publisher.staged.basis.clone();
         let mut changes = Changes::new(&self.shared);
@@ -102,7 +110,7 @@ impl Store {
                         let key = keys::prefixed(keys::LOCAL, &dropped_head_key(writer, scope));
                         out.sink.put(&key, &head.position.to_be_bytes());
                         // Only a transaction gives a head a time. Its tail counts too, since that may be a client's move.
-                        if head.latest > 0 {
+                        if head.latest > 0 && !aged.contains(&scope) {
                             let key = keys::prefixed(keys::LOCAL, &own_write_key(scope, writer));
                             out.sink.put(&key, &head.position.to_be_bytes());
                         }
@@ -121,6 +129,8 @@ impl Store {
         _ = self.remove_forgotten_cuts();
         // If this fails, they go with the next scope or when they expire.
         _ = self.forget_last_writes();
+        // If this fails, they go with the next period.
+        _ = self.remove_footprints_of(&aged);
         Ok(())
     }
 

@@ -1,14 +1,18 @@
 //! What is stored for the transactions that go ahead of others (`urgent/outbox.rs`): footprints, heads and parcels.
 
-use siding_crdt::VersionVector;
+use std::collections::BTreeSet;
+
 use siding_crdt::bytes::Reader;
+use siding_crdt::{ScopeId, VersionVector};
 use siding_disk::{Error, Result};
 
 use crate::input::batch::Publication;
 use crate::keys;
 use crate::read::snapshot::Snapshot;
 use crate::store::Store;
-use crate::urgent::footprint::OUTBOX_BYTES;
+use crate::urgent::footprint::{OUTBOX_BYTES, StoredFootprint};
+
+const KEYS_AT_ONCE: usize = 4096;
 
 /// One write of what [`Store::store_parcels`] keeps.
 #[derive(Default)]
@@ -69,10 +73,47 @@ impl Store {
         self.merge(publication, Vec::new())
     }
 
+    /// Removes the footprints of the transactions that wrote in the [`aged`](Self::set_aged) periods, and of the earlier ones in
+    /// their regions. The depots that have the former have the latter.
+    pub(crate) fn remove_footprints_of(&self, aged: &BTreeSet<ScopeId>) -> Result<()> {
+        if aged.is_empty() {
+            return Ok(());
+        }
+        let snapshot = self.snapshot();
+        let mut footprints = Vec::new();
+        for entry in snapshot
+            .scan_prefix(&[keys::OUTBOX], 0)
+            .decoded(|key, value| {
+                Ok((
+                    key.to_vec(),
+                    StoredFootprint::decode(key, value)?.dots.scopes(),
+                ))
+            })
+        {
+            footprints.push(entry?);
+        }
+        // The aged periods that a later transaction has written in.
+        let (mut reached, mut useless) = (BTreeSet::new(), Vec::new());
+        for (key, scopes) in footprints.into_iter().rev() {
+            reached.extend(scopes.intersection(aged));
+            let is_safe =
+                |it: &ScopeId| *it == ScopeId::GLOBAL || it.kin_in(&reached).next().is_some();
+            if !reached.is_empty() && scopes.iter().all(is_safe) {
+                useless.push(key);
+            }
+        }
+        for keys in useless.rchunks(KEYS_AT_ONCE) {
+            let mut draft = self.draft(&snapshot);
+            for key in keys {
+                draft.local.set(key.clone(), None);
+            }
+            self.commit(draft)?;
+        }
+        Ok(())
+    }
+
     /// Removes the oldest footprints if there are too many. It is cheap to call often.
     pub fn trim_outbox(&self) -> Result<()> {
-        const KEYS_AT_ONCE: usize = 4096;
-
         if !self.untrimmed_footprints.take_due() {
             return Ok(());
         }

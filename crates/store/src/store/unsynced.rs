@@ -6,7 +6,7 @@ use std::ops::Bound;
 use siding_crdt::{Dependency, NodeId, ScopeId, ScopeSet, Seq};
 use siding_disk::Result;
 
-use crate::delivery::unsynced::{Stretch, Trail, TrailName, Unsynced, key, record};
+use crate::delivery::unsynced::{NUMBER_KEEPER, Stretch, Trail, TrailName, Unsynced, key, record};
 use crate::keys::{Lane, Sink};
 use crate::read::snapshot::Snapshot;
 use crate::rocks::engine::Writes;
@@ -347,8 +347,8 @@ impl Store {
         has_found_loss
     }
 
-    /// Closes the trails that reach outside `keep`, before those scopes are given up, and saves that.
-    pub(crate) fn close_trails(&self, keep: &ScopeSet) -> Result<()> {
+    /// Closes the trails that reach outside `keep`, before those scopes are given up, and saves that. Those of the `aged` are struck off.
+    pub(crate) fn close_trails(&self, keep: &ScopeSet, aged: &BTreeSet<ScopeId>) -> Result<()> {
         let (_lock, mut tally) = (
             self.shared.commit_lock.lock(),
             self.pipeline.delivery.lock(),
@@ -357,9 +357,21 @@ impl Store {
             let mut needs = trail.stretches.iter().flat_map(|stretch| &stretch.reach);
             !matches!(name, TrailName::Closed(_)) && needs.any(|need| !keep.contains(need.scope))
         };
-        let leaving = Vec::from_iter(tally.trails.extract_if(.., is_leaving));
+        let leaving = tally.trails.extract_if(.., is_leaving);
+        let (struck_off, leaving): (Vec<_>, Vec<_>) = leaving.partition(|it| it.0.goes_with(aged));
+        if struck_off.is_empty() && leaving.is_empty() {
+            return Ok(());
+        }
         // On disk first. If that fails, the trails go on under their old names.
         let mut writes = Writes::default();
+        for (name, _) in &struck_off {
+            writes.delete(&key(name, false));
+            writes.delete(&key(name, true));
+        }
+        writes.put(
+            &key(&NUMBER_KEEPER, false),
+            &record(tally.last_number, &Trail::default()),
+        );
         let names = tally.trails.keys();
         let first = names
             .filter(|it| matches!(it, TrailName::Closed(_)))
@@ -370,11 +382,10 @@ impl Store {
             let closed = TrailName::Closed(number);
             writes.put(&key(&closed, false), &record(tally.last_number, trail));
         }
-        let written = if leaving.is_empty() {
-            Ok(())
-        } else {
-            self.shared.engine.write(writes)
-        };
+        let written = self.shared.engine.write(writes);
+        if written.is_err() {
+            tally.trails.extend(struck_off);
+        }
         for ((mut name, mut trail), number) in leaving.into_iter().zip(first..) {
             if written.is_ok() {
                 name = TrailName::Closed(number);

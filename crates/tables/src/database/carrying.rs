@@ -9,7 +9,7 @@
 //! - Every full depot looks at the rows that its merges and clients have written, by their notes. That brings aged rows back.
 //! - The head office looks through whole tables once the rules or the foreign keys have changed.
 
-mod own_inserts;
+mod unheard;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
