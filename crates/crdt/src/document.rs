@@ -805,11 +805,13 @@ impl Document {
         let mut places = SmallVec::new();
         for cell in self.all_cells() {
             let place = (cell.scope, cell.place);
-            if places.last() != Some(&place)
-                && let Err(index) = places.binary_search(&place)
-            {
-                places.insert(index, place);
+            if places.last() != Some(&place) {
+                places.push(place);
             }
+        }
+        if places.len() > 1 {
+            places.sort_unstable();
+            places.dedup();
         }
         places
     }

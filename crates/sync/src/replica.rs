@@ -107,6 +107,8 @@ pub(crate) struct Schedule {
     pub scope_drop: Option<ScopeDrop>,
     /// Scopes that cannot be handed over yet, and are to be hidden.
     pub to_hide: BTreeSet<ScopeId>,
+    /// Those of them that are to be hidden only by the merge of a held batch.
+    pub hidden_by_merge: BTreeSet<ScopeId>,
     /// When that may next be done. It fails on a full disk, and must not be tried without a pause.
     pub hide_after: Option<Instant>,
     /// The sequence of the last snapshot that the transfers were judged by.
@@ -378,7 +380,7 @@ impl Replica {
                 .take_if(|_| schedule.scheduler.is_idle());
             return Ok(due.map(|scopes| (Work::DropScopes(Box::new(scopes)), ApplyTurn::Both)));
         }
-        if !schedule.to_hide.is_empty() && schedule.hide_after.is_none_or(|due| due <= now) {
+        if !schedule.to_hide.is_empty() {
             let snapshot = self.store.snapshot();
             let shown = snapshot.shown_scopes();
             // A round may not have noticed yet that a scope has been given back and is shown again.
@@ -391,17 +393,22 @@ impl Replica {
             schedule
                 .to_hide
                 .retain(|scope| shown.contains(*scope) && is_lost(*scope));
-            if !schedule.to_hide.is_empty() {
-                if !schedule.scheduler.is_idle() {
-                    return Ok(None);
-                }
-                schedule.hide_after = Some(now + HIDING_PAUSE);
-                let scopes = std::mem::take(&mut schedule.to_hide);
-                return Ok(Some((Work::HideScopes(scopes), ApplyTurn::Both)));
+        }
+        let periods = self.periods_to_hide_by_merge(&schedule.to_hide);
+        if periods != schedule.hidden_by_merge {
+            schedule.hidden_by_merge.clone_from(&periods);
+            self.inbox.lock().mark_changed();
+        }
+        if schedule.to_hide != periods && schedule.hide_after.is_none_or(|due| due <= now) {
+            if !schedule.scheduler.is_idle() {
+                return Ok(None);
             }
+            schedule.hide_after = Some(now + HIDING_PAUSE);
+            let scopes = &std::mem::replace(&mut schedule.to_hide, periods.clone()) - &periods;
+            return Ok(Some((Work::HideScopes(scopes), ApplyTurn::Both)));
         }
         if schedule.scheduler.is_idle()
-            && let Some(scopes) = self.scopes_to_announce()
+            && let Some(scopes) = self.scopes_to_announce(&periods)
         {
             return Ok(Some((Work::AnnounceHandOver(scopes), ApplyTurn::Both)));
         }
@@ -454,6 +461,17 @@ impl Replica {
                 return Ok(self.swap_scopes(schedule, group, outgoing));
             }
         }
+        if !periods.is_empty() {
+            let without_periods = view.hiding(&periods);
+            let group = Judge::new(&without_periods, authority).largest_gaining_group()?;
+            if group.transfers.iter().any(|it| !ready.contains(it.id)) {
+                return Ok(self.swap_scopes(schedule, group, periods));
+            }
+            if !is_any_held {
+                // They are now hidden as any scope is.
+                (self.wake)();
+            }
+        }
 
         let small_rows = self.store.options().small_rows as u64;
         let scheduler = &mut schedule.scheduler;
@@ -474,7 +492,7 @@ impl Replica {
         Ok(Some((Work::Merge { claimed, gained }, turn)))
     }
 
-    /// The merge that brings new scopes in place of the `outgoing` ones, once nothing else is being applied.
+    /// The merge of `group` that hides the `outgoing` scopes, once nothing else is being applied.
     fn swap_scopes(
         &self,
         schedule: &Schedule,

@@ -19,6 +19,8 @@ pub(crate) struct GrownTrails {
     floor: u64,
     /// For each peer, the scopes that it was last seen to have, and how many stretches that has seen to.
     peers: BTreeMap<NodeId, (ScopeSet, usize)>,
+    /// For a peer, the scopes outside which it is known to have no mark on the trail of a single scope.
+    marked_in: BTreeMap<NodeId, ScopeSet>,
 }
 
 impl GrownTrails {
@@ -42,6 +44,33 @@ impl GrownTrails {
     /// Call it when a mark of `peer` is moved in any other way.
     pub(crate) fn forget(&mut self, peer: NodeId) {
         self.peers.remove(&peer);
+        self.marked_in.remove(&peer);
+    }
+
+    /// The same if the mark is in `scopes`.
+    pub(crate) fn forget_within(&mut self, peer: NodeId, scopes: &ScopeSet) {
+        self.peers.remove(&peer);
+        self.note_marks(peer, scopes);
+    }
+
+    /// The scopes to look at for a comparison with `peer`, which leaves it with marks only in `scopes`.
+    pub(crate) fn compare(&mut self, peer: NodeId, scopes: ScopeSet) -> ScopeSet {
+        self.peers.remove(&peer);
+        let earlier = self.marked_in.remove(&peer);
+        let both = earlier.map_or(ScopeSet::Everything, |it| it.union(&scopes));
+        self.marked_in.insert(peer, scopes);
+        both
+    }
+
+    fn note_marks(&mut self, peer: NodeId, scopes: &ScopeSet) {
+        if let Some(known) = self.marked_in.get_mut(&peer) {
+            *known = known.union(scopes);
+        }
+    }
+
+    /// The latest first, and some several times.
+    pub(crate) fn latest_trails(&self) -> impl Iterator<Item = &TrailName> {
+        self.latest.iter().rev().map(|it| &it.1)
     }
 
     /// The trails on which `peer` may get further, now that it shows the snapshot `sequence` in `scopes`. `None` for all.
@@ -53,6 +82,9 @@ impl GrownTrails {
         scopes: &ScopeSet,
     ) -> Option<BTreeSet<TrailName>> {
         let known = self.peers.remove(&peer).filter(|it| it.0 == *scopes);
+        if known.is_none() {
+            self.note_marks(peer, scopes);
+        }
         let start = known
             .as_ref()
             .and_then(|it| it.1.checked_sub(self.forgotten));

@@ -24,6 +24,7 @@
 //! l | "trail/" | name | 1      the same for what has been committed since
 //! ```
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -83,7 +84,7 @@ impl Unsynced {
     }
 }
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum TrailName {
     /// The clients' commits that write just these scopes.
     Commits(Vec<ScopeId>),
@@ -95,7 +96,28 @@ pub(crate) enum TrailName {
     Closed(usize),
 }
 
+/// The commits of several scopes come first, so that those of one lie together.
+impl Ord for TrailName {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.rank().cmp(&other.rank())
+    }
+}
+
+impl PartialOrd for TrailName {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 impl TrailName {
+    fn rank(&self) -> (u8, &[ScopeId], usize) {
+        match self {
+            Self::Commits(scopes) => (u8::from(scopes.len() == 1), scopes, 0),
+            Self::Returned(scope) => (2, std::slice::from_ref(scope), 0),
+            Self::Closed(number) => (3, &[], *number),
+        }
+    }
+
     /// Whether a depot that has one of the `periods` has all of the trail, since it takes a transaction whole.
     pub(crate) fn goes_with(&self, periods: &BTreeSet<ScopeId>) -> bool {
         match self {
@@ -486,10 +508,38 @@ impl UnsyncedCommits {
         new
     }
 
+    /// Visits every trail but those of the commits in a single scope outside `scopes`. A head office has 100,000 of those.
+    pub(crate) fn visit_trails(
+        &mut self,
+        scopes: &ScopeSet,
+        mut visit: impl FnMut((&TrailName, &mut Trail)),
+    ) {
+        let ScopeSet::Only(named) = scopes else {
+            return self.trails.iter_mut().for_each(visit);
+        };
+        let single = |scope| TrailName::Commits(vec![scope]);
+        self.trails
+            .range_mut(..single(ScopeId(0)))
+            .for_each(&mut visit);
+        for scope in named | &BTreeSet::from([ScopeId::GLOBAL]) {
+            let name = single(scope);
+            self.trails.range_mut(&name..=&name).for_each(&mut visit);
+        }
+        self.trails
+            .range_mut(TrailName::Returned(ScopeId(0))..)
+            .for_each(visit);
+    }
+
     /// Where the trails will end once `new` is counted.
     pub(crate) fn commits_with(&self, new: &Uncounted) -> Commits {
         let mut ends = BTreeMap::new();
-        for (name, trail) in &self.trails {
+        let candidates = if self.trails.len() <= TRAILS_MAX {
+            Vec::from_iter(&self.trails)
+        } else {
+            let latest = self.grown.latest_trails().take(TRAILS_MAX);
+            Vec::from_iter(latest.filter_map(|name| self.trails.get_key_value(name)))
+        };
+        for (name, trail) in candidates {
             ends.extend(trail.stretches.last().map(|last| (name, last)));
         }
         ends.extend(&new.stretches);

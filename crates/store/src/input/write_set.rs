@@ -566,11 +566,20 @@ impl WriteSet {
     /// A cell that a move has copied counts in each of its scopes, since a peer may hold any of those.
     pub fn depend_on(&mut self, row: &Document, is_read: impl Fn(ColumnId) -> bool) {
         if let Some(footprint) = &mut self.footprint {
-            let tallies = row.rivals().iter().filter(|cell| cell.is_tally());
-            let shown = row.cells().iter().chain(tallies);
-            for cell in shown.filter(|cell| is_read(cell.column)) {
+            for cell in row.cells().iter().filter(|cell| is_read(cell.column)) {
                 footprint.note_read(row, cell);
             }
+            let columns = row.rivals().chunk_by(|one, next| one.column == next.column);
+            let read = columns.filter(|cells| is_read(cells[0].column));
+            let tallies = read.flatten().filter(|cell| cell.is_tally());
+            footprint.note_tallies(row, tallies, self.editor);
+        }
+    }
+
+    /// Says which row `seen` is, so that [`Self::depend_on`] need not list a crowd of tallies.
+    pub fn name_row(&mut self, key: RowKey, seen: &Document) {
+        if let Some(footprint) = &mut self.footprint {
+            footprint.note_next_row(key, seen);
         }
     }
 

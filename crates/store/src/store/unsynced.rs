@@ -199,8 +199,9 @@ impl Store {
     ) -> Comparison {
         let mut has_found_loss = false;
         let tally = &mut *self.pipeline.delivery.lock();
-        tally.grown.forget(peer);
-        for (name, trail) in &mut tally.trails {
+        let compared = scopes.union(&ScopeSet::only(behind.keys().map(|lane| lane.0)));
+        let marked = tally.grown.compare(peer, compared);
+        tally.visit_trails(&marked, |(name, trail)| {
             let mark = trail.mark(peer);
             // A scope that this node has given up is compared with nobody.
             let is_closed = matches!(name, TrailName::Closed(_));
@@ -214,7 +215,7 @@ impl Store {
             trail.set_mark(peer, kept);
             let is_kept = |part, stretch: &Stretch, write: &_| stretch.end <= part && is_met(write);
             has_found_loss |= trail.move_parts((name, peer), |_| 0, is_kept);
-        }
+        });
         let losses = tally.losses.entry(peer).or_default();
         *losses += u64::from(has_found_loss);
         Comparison {
@@ -244,7 +245,7 @@ impl Store {
                 // They have grown under other names.
                 tally.trails.range_mut(FIRST_CLOSED..).for_each(follow);
             }
-            None => tally.trails.iter_mut().for_each(follow),
+            None => tally.visit_trails(scopes, follow),
         }
         true
     }
@@ -280,7 +281,7 @@ impl Store {
         if tally.losses.get(&since.peer) != Some(&since.losses) {
             return Ok(false);
         }
-        tally.grown.forget(since.peer);
+        tally.grown.forget_within(since.peer, scopes);
         for (written, end, reach) in cut.commits.trails {
             if written.iter().all(|scope| scopes.contains(*scope))
                 && let Some(trail) = tally.trails.get_mut(&TrailName::Commits(written))

@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! key                           value
-//! o | sequence: 8 | index: 4    its dots | written | parents | read | replaced | cells | crossings
+//! o | sequence: 8 | index: 4    its dots | written | parents | read | replaced | cells | crossings | [summed]
 //! ```
 //!
 //! The index has its highest bit set if the transaction is urgent. In folders of format 7 the value ends after `read`.
@@ -16,7 +16,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_crdt::bytes::Reader;
-use siding_crdt::{Cell, ColumnId, Crossing, Document, DotSet, RowId, RowKey, ScopeId};
+use siding_crdt::{
+    Cell, ColumnId, Crossing, Document, Dot, DotSet, RowId, RowKey, ScopeId, WriterId,
+};
 use siding_disk::{Error, Result};
 
 use crate::keys::{self, Sink};
@@ -30,6 +32,8 @@ const ENTRY_OVERHEAD: u64 = 40;
 /// About what a footprint may take in memory. A transaction that needs more has none.
 const FOOTPRINT_BYTES_MAX: usize = 4 << 20;
 const RANGE_BYTES: usize = 32;
+/// A sum has a tally for each run that has added to it. Beyond this many, a footprint names their row in their place.
+const LISTED_TALLIES_MAX: usize = 64;
 const IS_URGENT: u32 = 1 << 31;
 
 /// A footprint while its transaction is being drafted.
@@ -39,6 +43,9 @@ pub(crate) struct Footprint {
     parents: RowList,
     read: DotSet,
     replaced: DotSet,
+    summed: RowList,
+    /// The row that is about to be written, by the place of its insert.
+    next_row: Option<((ScopeId, Dot), RowKey)>,
     pub(crate) is_urgent: bool,
     /// The rows that it has locked and not written.
     only_locked: HashSet<RowId>,
@@ -71,6 +78,34 @@ impl Footprint {
         }
     }
 
+    pub(crate) fn note_next_row(&mut self, key: RowKey, row: &Document) {
+        self.next_row = root_of(row).map(|root| (root, key));
+    }
+
+    /// Notes that `tallies` of `row` were read. `editor` is the author of this run's.
+    pub(crate) fn note_tallies<'a>(
+        &mut self,
+        row: &Document,
+        tallies: impl Iterator<Item = &'a Cell> + Clone,
+        editor: WriterId,
+    ) {
+        let is_crowded = tallies.clone().nth(LISTED_TALLIES_MAX).is_some();
+        let named = self
+            .next_row
+            .filter(|it| is_crowded && Some(it.0) == root_of(row));
+        if let Some((_, key)) = named {
+            self.summed.push(key);
+            self.has_untraceable_write |= row.has_moved();
+        }
+        for cell in tallies {
+            // This run's next tally replaces that one, and is not what the transaction rests on.
+            let is_own = cell.edit.is_some_and(|it| { it.author } == editor);
+            if named.is_none() || is_own || !tells_its_lane(cell) {
+                self.note_read(row, cell);
+            }
+        }
+    }
+
     pub(crate) fn note_replaced(&mut self, row: &Document, cell: &Cell) {
         if cell.scope != ScopeId::LOCAL {
             self.replaced.insert(cell.scope, cell.place);
@@ -83,7 +118,7 @@ impl Footprint {
     }
 
     pub(crate) fn is_too_large(&self) -> bool {
-        let rows = self.written.bytes.len() + self.parents.bytes.len();
+        let rows = self.written.bytes.len() + self.parents.bytes.len() + self.summed.bytes.len();
         let ranges = self.read.range_count() + self.replaced.range_count();
         rows + RANGE_BYTES * ranges > FOOTPRINT_BYTES_MAX
     }
@@ -93,10 +128,20 @@ impl Footprint {
         let fields = (self.written, self.parents, self.read, self.replaced, cells);
         FinishedFootprint {
             bytes: encode(&fields),
+            summed: if self.summed.bytes.is_empty() {
+                Vec::new()
+            } else {
+                encode(&self.summed)
+            },
             is_urgent: self.is_urgent,
             is_traceable: !self.has_untraceable_write && self.only_locked.is_empty(),
         }
     }
+}
+
+fn root_of(row: &Document) -> Option<(ScopeId, Dot)> {
+    row.cell(ColumnId::LOCATION)
+        .map(|cell| (cell.scope, cell.place))
 }
 
 /// Whether its row will show that there has been such a write, whatever replaces it.
@@ -107,13 +152,14 @@ fn leaves_trace(cell: &Cell) -> bool {
     ) || (cell.edit.is_some() && !cell.is_mark())
 }
 
-/// Whether `row` will show which lane has brought `cell`. An edit names its author, and not a node that has announced it again.
+/// An edit names its author, and not a node that has announced it again.
+fn tells_its_lane(cell: &Cell) -> bool {
+    leaves_trace(cell) && (cell.edit.is_none() || cell.place.writer == cell.version.author)
+}
+
+/// Whether `row` will show which lane has brought `cell`.
 fn is_traceable(row: &Document, cell: &Cell) -> bool {
-    let tells = |it: &Cell| {
-        it.place == cell.place
-            && leaves_trace(it)
-            && (it.edit.is_none() || it.place.writer == it.version.author)
-    };
+    let tells = |it: &Cell| it.place == cell.place && tells_its_lane(it);
     tells(cell) || row.all_cells().any(tells)
 }
 
@@ -121,6 +167,8 @@ fn is_traceable(row: &Document, cell: &Cell) -> bool {
 #[derive(Clone)]
 pub(crate) struct FinishedFootprint {
     bytes: Vec<u8>,
+    /// What ends it, which for most is nothing.
+    summed: Vec<u8>,
     is_urgent: bool,
     pub(crate) is_traceable: bool,
 }
@@ -128,13 +176,17 @@ pub(crate) struct FinishedFootprint {
 impl FinishedFootprint {
     /// About what it will take there.
     pub(crate) fn stored_bytes(&self) -> u64 {
-        self.bytes.len() as u64 + ENTRY_OVERHEAD
+        (self.bytes.len() + self.summed.len()) as u64 + ENTRY_OVERHEAD
     }
 
     /// Adds the dots that its transaction has taken, and the crossings that this has named.
     pub(crate) fn placed(self, dots: &DotSet, crossings: &[Crossing]) -> Self {
-        let bytes = [encode(dots), self.bytes, encode(&crossings)].concat();
-        Self { bytes, ..self }
+        let bytes = [encode(dots), self.bytes, encode(&crossings), self.summed].concat();
+        Self {
+            bytes,
+            summed: Vec::new(),
+            ..self
+        }
     }
 
     /// Stores a [placed](Self::placed) one as the one numbered `index` among those of the snapshot `sequence`.
@@ -175,6 +227,8 @@ pub(crate) struct Traces {
     /// How many cells it wrote, if that is known.
     pub(crate) cells: Option<u64>,
     pub(crate) crossings: Vec<Crossing>,
+    /// The rows on whose tallies it rests besides, which were too many to list.
+    pub(crate) summed: Vec<RowKey>,
 }
 
 impl StoredFootprint {
@@ -199,11 +253,15 @@ impl StoredFootprint {
             replaced: DotSet::default(),
             cells: None,
             crossings: Vec::new(),
+            summed: Vec::new(),
         };
         if !rest.is_empty() {
             traces.replaced = take(&mut rest)?;
             traces.cells = Some(take(&mut rest)?);
             traces.crossings = take(&mut rest)?;
+        }
+        if !rest.is_empty() {
+            traces.summed = take::<RowList>(&mut rest)?.decode().ok_or_else(damaged)?;
         }
         Ok(traces)
     }

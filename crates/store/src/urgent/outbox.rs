@@ -620,6 +620,22 @@ impl<'a> Search<'a> {
             }
             dots.extend(snapshot.dots_of_keys(*key, &parent));
         }
+        for row in snapshot.documents(&traces.summed)? {
+            let row = row?;
+            if !row.has_root() {
+                return Ok(None);
+            }
+            // Each tally that it read is still there, or else what has replaced it.
+            for cell in row
+                .proven_cells()
+                .filter(|it| it.is_tally() || it.is_mark())
+            {
+                let owner = self.owner(cell.scope, cell.place);
+                if !(cell.is_change() && owner.is_some_and(|it| self.is_from(it, index))) {
+                    dots.insert((cell.scope, cell.place));
+                }
+            }
+        }
         let Some(vacated) = self.vacancies.relied_on(&written)? else {
             return Ok(None);
         };

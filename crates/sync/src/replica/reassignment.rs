@@ -5,6 +5,9 @@
 //!
 //! Rows that have moved from an outgoing scope to a new one may lack this node's writes. A depot says whether they do once it
 //! hears of the hand-over (`store/src/moves/borders.rs`), so that is announced at once, and the copy waits for the answer.
+//!
+//! The same goes for a period that has been cut off while a tablet was away. The batch that is held back for its sake has the rows
+//! that were carried out of it, so that batch's merge hides it.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -71,10 +74,38 @@ impl Replica {
         }
     }
 
-    /// The outgoing scopes, if there may be more to say of their hand-over.
-    pub(super) fn scopes_to_announce(&self) -> Option<BTreeSet<ScopeId>> {
+    /// Those of the scopes `to_hide` that are periods of a tablet's own regions, while it holds a batch back.
+    pub(super) fn periods_to_hide_by_merge(
+        &self,
+        to_hide: &BTreeSet<ScopeId>,
+    ) -> BTreeSet<ScopeId> {
+        let own = self.store.node();
+        if to_hide.is_empty()
+            || !self.wants.is_any_held()
+            || self.authority.role(&own) != NodeRole::Tablet
+            || self.reassignment.may_be_torn()
+        {
+            return BTreeSet::new();
+        }
+        let rights = self.authority.rights(&own);
+        let is_period = |scope: &ScopeId| {
+            rights
+                .as_ref()
+                .is_some_and(|it| it.read.has_region_of(*scope))
+        };
+        to_hide.iter().copied().filter(is_period).collect()
+    }
+
+    /// The outgoing scopes and those `periods`, if there may be more to say of their hand-over.
+    pub(super) fn scopes_to_announce(
+        &self,
+        periods: &BTreeSet<ScopeId>,
+    ) -> Option<BTreeSet<ScopeId>> {
         let snapshot = self.store.snapshot();
-        let due = (self.outgoing_scopes(&snapshot), snapshot.last_merge());
+        let due = (
+            &self.outgoing_scopes(&snapshot) | periods,
+            snapshot.last_merge(),
+        );
         (!due.0.is_empty() && due != *self.reassignment.announced.lock()).then_some(due.0)
     }
 

@@ -66,14 +66,17 @@ impl Wants {
         self.count_change();
     }
 
+    /// As of the last judgement.
+    pub(crate) fn is_any_held(&self) -> bool {
+        self.is_any_held.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn count_change(&self) -> u64 {
         self.changes.fetch_add(1, Ordering::Relaxed)
     }
 
     pub(crate) fn are_none(&self) -> bool {
-        !self.is_any_held.load(Ordering::Relaxed)
-            && self.heard.lock().is_empty()
-            && !self.ways.lock().is_any_sought()
+        !self.is_any_held() && self.heard.lock().is_empty() && !self.ways.lock().is_any_sought()
     }
 
     pub(crate) fn moment(&self, replica: &Replica) -> Moment {

@@ -88,6 +88,21 @@ impl Tally {
         Self::decode(&cell.value).unwrap_or(Self::NONE)
     }
 
+    /// The `total` of [`Self::of`]. Each read of a sum asks that of thousands.
+    #[inline]
+    fn total_in(cell: &Cell) -> Numeric {
+        let total = match &cell.value[..] {
+            [TAG, 0, ..] => return Self::of(cell).total,
+            [TAG, rest @ ..] => {
+                let mut reader = Reader(rest);
+                let total = reader.sized().and_then(decode_number);
+                total.filter(|_| reader.sized().and_then(decode_number).is_some())
+            }
+            bytes => decode_number(bytes),
+        };
+        total.unwrap_or(Numeric::ZERO)
+    }
+
     fn decode(mut bytes: &[u8]) -> Option<Self> {
         let mut before_fences = Vec::new();
         while let Some(rest) = bytes.strip_prefix(&FENCE_TAG) {
@@ -192,6 +207,7 @@ fn encode_number(number: &Numeric) -> Vec<u8> {
     cell::to_vec(&number.clone().into())
 }
 
+#[inline]
 pub(crate) fn decode_number(bytes: &[u8]) -> Option<Numeric> {
     let bytes = Some(bytes).filter(|it| !it.is_empty())?;
     finite(&cell::decode(bytes, &Type::NUMERIC).ok()?)
@@ -207,7 +223,7 @@ pub(crate) fn finite(value: &Value) -> Option<Numeric> {
 }
 
 fn total_of(tallies: &[&Cell]) -> Numeric {
-    let totals = tallies.iter().map(|cell| Tally::of(cell).total);
+    let totals = tallies.iter().map(|cell| Tally::total_in(cell));
     totals.fold(Numeric::ZERO, |sum, total| add(&sum, &total))
 }
 

@@ -865,6 +865,7 @@ impl RowWriter<'_> {
     ) -> Result<()> {
         let (mut key, mut seen) = (table.key(write.row), version.seen()?);
         self.closed_rows.allow_write(key, &seen)?;
+        self.draft.name_row(key, &seen);
         self.inputs.note(write, version, &seen, &mut self.draft);
         if write.deleted {
             // What got past a lock or a copy is not erased, so it is listed.
