@@ -103,6 +103,37 @@ def an_overdue_tablet_delivers_late_work_and_keeps_it_until_that_is_safe(f):
 
 
 @case("held")
+def a_tablet_that_was_away_for_six_months_delivers_everything_and_receives_no_more_than_a_first_copy(f):
+    clock, office, near, far = crew(f, "near", "far")
+    leave(far, office)
+    far.rows(f"UPDATE visits SET note = 'late'; {work(2)}")
+    for month in range(1, 7):
+        near.rows(f"{work(month * 10)}; INSERT INTO readings SELECT i, {month * 10}, md5(i::text) FROM generate_series({month}0000, {month}4999) i")
+        for days in (15, 15) if month < 6 else (15,):
+            clock.pass_days(days)
+            clock.age(office, near)
+    clock.pass_days(3)
+    far.rows(work(3))
+    clock.pass_days(14)
+    near.rows(f"{work(70)}; INSERT INTO readings SELECT i, 70, md5(i::text) FROM generate_series(70000, 74999) i")
+    clock.age(office, near)
+
+    def received(node):
+        return node.links["office"].stats()["down_delivered"]
+    new = clock.add("new", [office], (3,))
+    f.sync(new)
+    first_copy, before = received(new), received(far)
+    far.heal(), far.stop(), far.start()
+    f.sync(far)
+    f.note(figures := f"it has received {received(far) - before} bytes, and a new tablet {first_copy}")
+    f.expect(received(far) - before <= first_copy, f"spared: {figures}")
+    clock.age(office, near, far, new)
+    late = "SELECT (SELECT note FROM visits WHERE id = 1), (SELECT count(*) FROM exams WHERE id IN (2, 3))"
+    f.expect(answer(office, late) == [("late", "2")], f"delivered: {answer(office, late)}")
+    f.agree([near, far, new], [ROWS])
+
+
+@case("held")
 def a_weekly_resync_is_never_held_back_and_uploads_only_its_own_work(f):
     """The mate and the office overwrite rows of the oldest period just before it is cut off."""
     clock, office, near, weekly = crew(f, "near", "weekly")

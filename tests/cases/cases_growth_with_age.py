@@ -125,25 +125,27 @@ def costs_of_a_head_office(f, office, depot):
     return (middle - before) * 1000 / 200, (office.usage()[0] - middle) * 1000 / 10
 
 
-def add_periods(office, weeks):
+def add_periods(office, weeks, regions):
     with connect(office.port) as conn:
         for week in weeks:
-            for region in range(375):
+            for region in regions:
                 conn.execute(f"INSERT INTO t VALUES ({week * 375 + region}, {region}, now() - interval '{week} weeks', 0)")
 
 
 @by_hand("it compares times")
 @case("stuck")
 def five_years_of_periods_do_not_slow_the_head_office(f):
+    """The regional depot has a quarter's periods of two regions throughout. The head office's own clients have written every period."""
     office = f.add("office")
     office.run(["CREATE TABLE t (id int PRIMARY KEY, region int NOT NULL, at timestamptz, v int)", SCOPED, "SELECT siding.set_retention('t', '5 years', 'at')"])
-    add_periods(office, [0])
+    add_periods(office, [0], range(375))
+    add_periods(office, range(1, 13), (0, 1))
     depot = regional_depot(f, "east", office, [], (0, 1))
     second = f.add("second", [office])
     young = costs_of_a_head_office(f, office, depot)
     depot.stop(), second.stop()
-    add_periods(office, range(1, 260))
+    add_periods(office, range(1, 268), range(2, 375))
     depot.start(), second.start()
     old = costs_of_a_head_office(f, office, depot)
-    f.note(figures := f"a commit and a return take {young} ms with 375 scopes, and {old} ms with 97,500")
+    f.note(figures := f"a commit and a return take {young} ms with 400 scopes, and {old} ms with 100,000")
     f.expect(all(after < 1.5 * before for before, after in zip(young, old)), f"level: {figures}")

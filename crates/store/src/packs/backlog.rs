@@ -40,6 +40,11 @@ pub(crate) struct Tally {
 }
 
 impl Backlog {
+    /// A table's rows may come and go for years, and never so many in one run that it comes due by itself.
+    pub(crate) fn make_due(&self, table: TableId) {
+        self.0.lock().entry(table).or_default().writes = u32::MAX.into();
+    }
+
     pub(crate) fn add(&self, writes: &LooseWrites) {
         if writes.0.is_empty() {
             return;

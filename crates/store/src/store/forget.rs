@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use siding_crdt::{Document, Dot, RowKey, ScopeId, ScopeSet, Version, WriterId};
+use siding_crdt::{Document, Dot, RowKey, ScopeId, ScopeSet, TableId, Version, WriterId};
 use siding_disk::{Error, Result};
 
 use crate::gc::forget::{TO_HIDE, dropped_head_key, own_write_key};
@@ -85,6 +85,7 @@ impl Store {
                 changes.add(item?.1, Document::default())?;
             }
         }
+        let tables = changes.tables.clone();
         publisher.staged.plan.holdings = basis.holdings().intersection(keep);
         publisher
             .staged
@@ -122,6 +123,12 @@ impl Store {
             Ok(())
         })?;
         let engine = &self.shared.engine;
+        if !aged.is_empty() {
+            // The rows may have left markers.
+            for table in tables.into_iter().filter(|it| *it >= TableId::FIRST_USER) {
+                engine.backlog.make_due(table);
+            }
+        }
         engine.own_heads.lock().forget_scopes(keep);
         let voided = CollectedPlaces::void_surveys(&engine.folder.rows(), keep);
         engine.collection_note.lock().add(&engine.folder, voided);
