@@ -26,9 +26,22 @@ Our first form of that case passed: with no other node's work in the period noth
 | --- | --- |
 | Show the period until a full depot has judged the tablet's work there | An overdue tablet is not sent the period, so it would take nothing of its region while the head office is down. To send it needs a right that the cut-off has ended. |
 | Regional depots carry rows that have aged | The gap is then seconds, whatever the head office does, but it is still there. |
-| **The tablet carries its own rows before it hides the period** | Chosen (`tables/src/database/carrying/own_inserts.rs`). It judges only rows that it inserted since it was last in sync with a depot. Any other may have been closed by a mate, and would come back to the whole crew. |
+| **The tablet carries its own rows before it hides the period** | Chosen (`tables/src/database/carrying/unheard.rs`). At first it judged only rows that it inserted since it was last in sync with a depot. Any other may have been closed by a mate, and would come back to the whole crew. |
 
 The first version carried nothing: the tablet acts on a cut-off that is still in a held batch, so its stored calendar does not have it. The head office may carry the same row at the same time, as two depots may.
 
-**Still open.** Work that the tablet had delivered counts as seen. If only a regional depot had it at the cut-off, it leaves until the head office has heard: `open_work_stays_that_only_a_regional_depot_had_at_the_cut_off` is expected to fail.
-That takes a region that is out of the head office's reach for `keep` and a week. By reading, the same goes for a tablet that is restarted between its delivery and hearing of the cut-off, and for one that holds no open period.
+## Work that it had delivered
+
+That first rule took delivered work for seen. If only a regional depot had it at the cut-off, it left the tablets until the head office had heard: `open_work_stays_that_only_a_regional_depot_had_at_the_cut_off`.
+
+| option (all but the last only reasoned about) | verdict |
+| --- | --- |
+| The head office waits for regional depots to answer too | A dead depot stops ageing, and a tablet can still deliver just after the answer. |
+| Every tablet judges all of a period before it hides that | An overdue tablet's copy is stale, so closed work would come back. And each tablet would read a week's rows every week. |
+| The head office writes its heads in the region | An overdue tablet acts on a cut-off in a held batch, of which it reads only the membership and the calendar. |
+| **The cut-off says up to what time the head office had each holder's work** | Chosen (`Heard` in `members/src/calendar.rs`). Any tablet carries the later inserts, whoever made them. It costs 12 bytes for each holder, and the tablet's own record of when it was last in sync is gone. |
+
+A period is judged again whenever its heads have changed, since more such rows can come while it lingers.
+
+**What is left,** by reading. A tablet that holds no open period has nowhere to carry to, which takes over half a year's absence. And the times are the writers' own, so rows that were inserted while a clock was set back can be missed.
+The head office brings both back.

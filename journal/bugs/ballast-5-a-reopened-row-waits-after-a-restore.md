@@ -7,3 +7,6 @@
 **Cause.** Probably that the reopening is a client's write in the aged period, which no tablet holds. So it is lost as a position, although the carry has copied its values. A row that comes back by a new time, or by a reference, needed no release.
 
 **Tests.** `--case BALLAST-5`.
+
+**Why it is open.** The lost position is a client's transaction, which may have written other aged rows that no tablet has. To skip it could show half of that, so it is for an operator to release. To carry the row in the client's own
+transaction would spare only those that write nothing else there. That was reasoned about, and not built.

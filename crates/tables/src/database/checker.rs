@@ -256,10 +256,10 @@ impl Checker {
 
 impl Work {
     fn run(&self) {
-        let (mut rest, mut next_note, mut put_off_at) =
-            (Duration::ZERO, self.store.next_note_number(), None);
+        let (mut next_note, mut put_off_at) = (self.store.next_note_number(), None);
+        let (mut rests_until, mut owes_review) = (Instant::now(), false);
         let mut has_finished_moves = false;
-        while self.bell.wait(PATIENCE.max(rest)) {
+        while self.bell.wait(PATIENCE) {
             let is_burst =
                 std::mem::replace(&mut next_note, self.store.next_note_number()) != next_note;
             let waited = put_off_at.get_or_insert_with(Instant::now).elapsed();
@@ -275,7 +275,15 @@ impl Work {
                     self.report(self.finish_moves().map(|()| has_finished_moves = true));
                 }
                 if self.should_hurry.swap(false, Ordering::Relaxed) || is_due {
-                    self.report(self.round().map(|review| rest = review * REST_PER_REVIEW));
+                    owes_review = Instant::now() < rests_until;
+                    if owes_review {
+                        // A reopened row must not wait for the rest to end.
+                        let _turn = self.turn.lock();
+                        self.report(self.clear_notes());
+                    } else {
+                        let rest = self.round().map(|review| review * REST_PER_REVIEW);
+                        self.report(rest.map(|rest| rests_until = Instant::now() + rest));
+                    }
                     put_off_at = None;
                 }
                 if !self.store.is_compaction_behind() {
@@ -292,7 +300,11 @@ impl Work {
             self.tend_claims(Occasion::AtLeisure);
             self.tend_closed_rows(Occasion::AtLeisure);
             let owes_check = self.ownership.owes_check().unwrap_or(false);
-            if owes_check || put_off_at.is_some() || !self.overheard.lock().is_empty() {
+            if owes_check
+                || owes_review
+                || put_off_at.is_some()
+                || !self.overheard.lock().is_empty()
+            {
                 self.bell.ring();
             }
         }
