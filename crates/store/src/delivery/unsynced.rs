@@ -2,8 +2,8 @@
 //!
 //! The commits that write one set of scopes make a *trail*, which is cut into *stretches*. Each peer has a *mark* on a
 //! trail: how much of it that peer was last seen to have. A mark moves on when the peer has applied a snapshot, and moves
-//! back when its heads show that it has lost something. Nothing is ever struck off, so a commit is unsynced again as soon
-//! as the only peer that had it is restored or revoked.
+//! back when its heads show that it has lost something. So a commit is unsynced again as soon as the only peer that had it is
+//! restored or revoked. A trail is *struck off* only with a period that has aged, which has a second copy by then.
 //!
 //! ```text
 //! trail of scope 3   |---------- 900 ----------|-- 40 --|- 2 -|- 1 -|      old stretches are joined
@@ -24,6 +24,7 @@
 //! l | "trail/" | name | 1      the same for what has been committed since
 //! ```
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,8 @@ const TRAIL_SCOPES_MAX: usize = 16;
 /// A cut records the ends of so many trails, those that grew last.
 const CUT_TRAILS_MAX: usize = 16;
 const ANY_SCOPES: Vec<ScopeId> = Vec::new();
+/// An empty trail, whose record keeps the number of the latest commit when others are struck off.
+pub(crate) const NUMBER_KEEPER: TrailName = TrailName::Returned(ScopeId::LOCAL);
 
 /// How far a commit has come. Only other nodes count, even if this one is a depot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,7 +84,7 @@ impl Unsynced {
     }
 }
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum TrailName {
     /// The clients' commits that write just these scopes.
     Commits(Vec<ScopeId>),
@@ -91,6 +94,47 @@ pub(crate) enum TrailName {
     /// Either of those, once one of its scopes has been given up. No later snapshot shows it, so only a peer's heads
     /// can tell whether the peer has it.
     Closed(usize),
+}
+
+/// The commits of several scopes come first, so that those of one lie together.
+impl Ord for TrailName {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.rank().cmp(&other.rank())
+    }
+}
+
+impl PartialOrd for TrailName {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl TrailName {
+    fn rank(&self) -> (u8, &[ScopeId], usize) {
+        match self {
+            Self::Commits(scopes) => (u8::from(scopes.len() == 1), scopes, 0),
+            Self::Returned(scope) => (2, std::slice::from_ref(scope), 0),
+            Self::Closed(number) => (3, &[], *number),
+        }
+    }
+
+    /// Whether a depot that has one of the `periods` has all of the trail, since it takes a transaction whole.
+    pub(crate) fn goes_with(&self, periods: &BTreeSet<ScopeId>) -> bool {
+        match self {
+            Self::Commits(scopes) => {
+                scopes
+                    .iter()
+                    .filter(|it| periods.contains(it))
+                    .any(|period| {
+                        let is_held_too =
+                            |it: &ScopeId| *it == ScopeId::GLOBAL || it.shares_region_with(*period);
+                        scopes.iter().all(is_held_too)
+                    })
+            }
+            Self::Returned(scope) => periods.contains(scope),
+            Self::Closed(_) => false,
+        }
+    }
 }
 
 /// Commits that follow each other on a trail.
@@ -336,6 +380,8 @@ pub(crate) struct UnsyncedCommits {
     pub(crate) losses: BTreeMap<NodeId, u64>,
     /// How often writes of this node's have come back in this run.
     pub(crate) returns: u64,
+    /// See [`Store::set_aged`](crate::Store::set_aged).
+    pub(crate) aged: BTreeSet<ScopeId>,
 }
 
 impl UnsyncedCommits {
@@ -462,10 +508,38 @@ impl UnsyncedCommits {
         new
     }
 
+    /// Visits every trail but those of the commits in a single scope outside `scopes`. A head office has 100,000 of those.
+    pub(crate) fn visit_trails(
+        &mut self,
+        scopes: &ScopeSet,
+        mut visit: impl FnMut((&TrailName, &mut Trail)),
+    ) {
+        let ScopeSet::Only(named) = scopes else {
+            return self.trails.iter_mut().for_each(visit);
+        };
+        let single = |scope| TrailName::Commits(vec![scope]);
+        self.trails
+            .range_mut(..single(ScopeId(0)))
+            .for_each(&mut visit);
+        for scope in named | &BTreeSet::from([ScopeId::GLOBAL]) {
+            let name = single(scope);
+            self.trails.range_mut(&name..=&name).for_each(&mut visit);
+        }
+        self.trails
+            .range_mut(TrailName::Returned(ScopeId(0))..)
+            .for_each(visit);
+    }
+
     /// Where the trails will end once `new` is counted.
     pub(crate) fn commits_with(&self, new: &Uncounted) -> Commits {
         let mut ends = BTreeMap::new();
-        for (name, trail) in &self.trails {
+        let candidates = if self.trails.len() <= TRAILS_MAX {
+            Vec::from_iter(&self.trails)
+        } else {
+            let latest = self.grown.latest_trails().take(TRAILS_MAX);
+            Vec::from_iter(latest.filter_map(|name| self.trails.get_key_value(name)))
+        };
+        for (name, trail) in candidates {
             ends.extend(trail.stretches.last().map(|last| (name, last)));
         }
         ends.extend(&new.stretches);
