@@ -115,9 +115,13 @@ impl Store {
     /// A tight disk cannot wait for a lull: once overwritten rows have filled it, there is no room to rewrite them.
     fn rewrite_if_disk_is_tight(&self) -> Result<bool> {
         let engine = &self.shared.engine;
-        let may_rewrite = engine.layers().layers().len() > 1
+        let layers = engine.layers();
+        let upper = layers.layers().iter().skip(1).flatten();
+        let upper_bytes: u64 = upper.map(|it| it.listing.bytes).sum();
+        drop(layers);
+        let may_rewrite = upper_bytes > 0
             && !engine.health.is_damaged()
-            && room_for(&engine.folder.rows()).is_tight();
+            && room_for(&engine.folder.rows()).calls_for_rewrite(upper_bytes);
         // A purge can hold the passes for minutes.
         if !may_rewrite || engine.passes.try_lock_for(STEP_PATIENCE).is_none() {
             return Ok(false);
