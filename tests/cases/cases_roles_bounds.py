@@ -193,6 +193,26 @@ def restored_definer_whose_owner_is_missing_is_no_superusers(f):
         f.expect((state := attempt(ann, "SELECT wipe()")) == "42501", f"refused: it gave {state}")
 
 
+@case("hole", "WARDEN-12")
+def restored_view_whose_owner_is_missing_lends_no_rights(f):
+    """A dump makes the grouped view twice, since that needs the key."""
+    old, new = f.add("old"), f.add("new")
+    old.run([*ANN, "CREATE TABLE jobs (id int PRIMARY KEY, who text)", "INSERT INTO jobs VALUES (1, 'ann'), (2, 'bob')", *JOBS[1:],
+             "CREATE POLICY own ON jobs USING (who = current_user)"])
+    run_as_ann(old, ["CREATE VIEW own.plain AS TABLE jobs", "CREATE VIEW own.grouped AS SELECT id, who FROM jobs GROUP BY id",
+                     "CREATE VIEW own.barred WITH (security_barrier, security_invoker = false) AS TABLE jobs",
+                     "GRANT USAGE ON SCHEMA own TO PUBLIC", "GRANT SELECT ON ALL TABLES IN SCHEMA own TO PUBLIC"])
+    source, target = (f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{node.port}/siding" for node in (old, new))
+    dump = subprocess.run(["pg_dump", source], stdout=subprocess.PIPE, check=True).stdout
+    f.require(b"CREATE OR REPLACE VIEW own.grouped" in dump, "set-up: the dump makes each view once")
+    subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", target], input=dump, capture_output=True, check=True)
+    new.run(["CREATE USER eve PASSWORD 'eve'"])
+    for view in "own.plain", "own.grouped", "own.barred":
+        f.expect(len(new.rows(f"TABLE {view}")) == 2, f"restored: {view} lacks rows")
+        with log_in(new, "eve", "eve") as eve:
+            f.expect(not (found := eve.execute(f"TABLE {view}").fetchall()), f"hole: {view} shows {found}")
+
+
 @case("hole", "WARDEN-13")
 def call_of_a_definer_does_not_free_an_ordinary_login_from_checks(f):
     """The function has a setting of its own, so the session's are put back while its owner's rights are in force."""

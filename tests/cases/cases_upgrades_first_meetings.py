@@ -4,11 +4,14 @@ import random
 from cases_upgrades_names import old_depot
 from cases_upgrades_unmarked_writes import RIVALS
 from cases_upgrades_unrecorded import old_depots_apart, old_node, upgrade
-from rig import Profile, by_hand, case, expected_failure, until
+from rig import Profile, by_hand, case, until
 from steps_privacy import DEFECTS
+from steps_region import calls
+from steps_sync import listening
 
 NEEDS_0_3 = "it needs OLD_BINARY to be that of 0.3.0"
 LOST = "SELECT row_data->>'note', written_by FROM siding.lost_updates ORDER BY 1"
+CONVERSION = "ALTER TABLE defects ALTER note TYPE varchar(20) USING replace(note, 'cracked', 'broken')"
 
 
 def expect_everywhere(f, shown, lost):
@@ -132,13 +135,41 @@ def value_that_0_3_0_wrote_is_listed_on_a_depot_that_has_since_run_the_previous_
 
 
 @by_hand(NEEDS_0_3)
-@expected_failure
 @case("loss", "LEFT-4")
 def value_that_0_3_0_wrote_is_listed_if_a_change_of_type_has_converted_it(f):
     depot, tablet = update_behind_a_backlog(f)
     upgrade(f)
-    depot.rows("ALTER TABLE defects ALTER note TYPE varchar(20) USING replace(note, 'cracked', 'broken')")
+    depot.rows(CONVERSION)
     beat_by_a_later_batch(f, depot, tablet, lost="broken")
+
+
+@by_hand(NEEDS_0_3)
+@case("loss", "LEFT-4")
+def exactly_the_unseen_updates_of_0_3_0_are_listed_after_a_change_of_type(f):
+    """The tablets have had the updates of the even rows. One meets the depot, and the other only a mate that has never had the old values."""
+    depot = old_depot(f)
+    depot.run(["CREATE TABLE defects (id int PRIMARY KEY, note text)", "INSERT INTO defects SELECT generate_series(1, 200), 'new'"])
+    tablets = [old_node(f, f"tablet-{n}", [depot], (1,)) for n in range(2)]
+    depot.run(["UPDATE defects SET note = 'seen ' || id WHERE id % 2 = 0", "INSERT INTO defects VALUES (0, 'new')"])
+    f.settle()
+    for tablet in tablets:
+        tablet.cut()
+    depot.rows("UPDATE defects SET note = 'cracked ' || id WHERE id % 4 = 1")
+    upgrade(f)
+    depot.rows(CONVERSION)
+    mate = listening(f, "mate", [depot], (1,))
+    f.sync(mate)
+    mate.cut()
+    for tablet, rows in zip(tablets, ("id <= 100", "id > 100")):
+        tablet.rows(f"UPDATE defects SET note = 'sound' WHERE {rows}")
+    tablets[1].stop()
+    calls(f, tablets[1], mate).start()
+    f.require(until(lambda: mate.rows("SELECT FROM defects WHERE note = 'sound'"), 60), "set-up: the mate lacks the winners")
+    tablets[0].heal(), mate.heal()
+    f.settle()
+    lost = sorted((f"broken {row}", "depot") for row in range(1, 201, 4))
+    for node in f.nodes:
+        f.expect(sorted(found := node.rows(LOST)) == lost, f"kept-or-listed: {node.name} lists {len(found)} of {len(lost)}: {found[:3]}")
 
 
 @by_hand(NEEDS_0_3)

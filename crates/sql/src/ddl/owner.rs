@@ -187,8 +187,11 @@ impl Runner {
             Err(unknown) => {
                 self.refuse_unless_restoring(unknown)?;
                 // It must not come to lend the rights of whoever restores it.
-                return match self.catalog().function(object) {
-                    Some(it) if it.routine.security_definer => self.state(owned_by(object, None)),
+                return match self.catalog().definition(object) {
+                    Some(Definition::Function(it)) if it.routine.security_definer => {
+                        self.state(owned_by(object, None))
+                    }
+                    Some(Definition::View(view)) => self.store_lending_nothing(view),
                     _ => Ok(()),
                 };
             }

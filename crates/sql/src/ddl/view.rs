@@ -1,6 +1,6 @@
 //! Views.
 
-use siding_query::{Parameters, Prepared};
+use siding_query::{Parameters, Prepared, has_option};
 use siding_syntax::ast::{self, DataStatement};
 use siding_tables::catalog::{
     Definition, ObjectKind, Relation, TEMPORARY_SCHEMA, View, ViewQuery, row_type_oid,
@@ -12,6 +12,8 @@ use super::column::{check_storable, contains_type, named_outputs};
 use super::naming;
 use crate::names::undefined_relation;
 use crate::runner::Runner;
+
+const INVOKER: &str = "security_invoker";
 
 impl Runner {
     pub(super) fn create_view(&self, create: &ast::CreateView) -> Result<()> {
@@ -47,15 +49,29 @@ impl Runner {
             }
         };
         let options = super::storage::parameters("view", &create.options)?;
-        self.store(Definition::View(View {
+        let old = catalog.view(oid);
+        let view = View {
             oid,
             schema,
             name: name.clone(),
             query,
             options,
-            is_partition: catalog.view(oid).is_some_and(|old| old.is_partition),
-        }))?;
+            is_partition: old.is_some_and(|old| old.is_partition),
+        };
+        // A dump gives some views their owners first, and their queries later.
+        if self.values().is_restoring() && old.is_some_and(|old| has_option(old, INVOKER)) {
+            self.store_lending_nothing(view)?;
+        } else {
+            self.store(Definition::View(view))?;
+        }
         self.check_whole_row_views(oid)
+    }
+
+    /// Stores `view` so that it has the rights of whoever reads it.
+    pub(super) fn store_lending_nothing(&self, mut view: View) -> Result<()> {
+        view.options.retain(|(name, _)| name != INVOKER);
+        view.options.push((INVOKER.into(), "true".into()));
+        self.store(Definition::View(view))
     }
 
     /// The label `[["partition"]]`, which has a view follow the columns of its imported table.

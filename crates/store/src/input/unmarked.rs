@@ -41,15 +41,23 @@ impl Witness {
     }
 }
 
-/// Whether a cell that is not an insert's is such an update, if its column's updates have edits today.
+/// Whether a cell that is not an insert's may be such an update or made from one, if its column's updates have edits today.
 pub(crate) fn is_unmarked(cell: &Cell) -> bool {
-    let is_original = cell.place.writer == cell.version.author;
-    cell.edit.is_none() && !cell.erased && cell.column.is_user() && is_original
+    cell.edit.is_none() && !cell.erased && cell.column.is_user()
+}
+
+/// Whether a cell is where its author has put it.
+pub(crate) fn is_original(cell: &Cell) -> bool {
+    cell.place.writer == cell.version.author
 }
 
 /// Where a batch has cells that may be such updates.
 #[derive(Default)]
-pub(crate) struct UnmarkedColumns(pub(crate) HashSet<(Lane, TableId, ColumnId)>);
+pub(crate) struct UnmarkedColumns {
+    pub(crate) originals: HashSet<(Lane, TableId, ColumnId)>,
+    /// Those that a change of type may have made from one. The writer is that of the cell's version.
+    pub(crate) conversions: HashSet<(Lane, TableId, ColumnId)>,
+}
 
 impl UnmarkedColumns {
     /// Takes in the cells of one item.
@@ -62,8 +70,12 @@ impl UnmarkedColumns {
             return;
         }
         for cell in cells.iter().filter(|it| is_unmarked(it)) {
-            let lane = (cell.scope, cell.place.writer);
-            self.0.insert((lane, table, cell.column));
+            let found = ((cell.scope, cell.version.author), table, cell.column);
+            if is_original(cell) {
+                self.originals.insert(found);
+            } else {
+                self.conversions.insert(found);
+            }
         }
     }
 }

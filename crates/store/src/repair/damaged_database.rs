@@ -32,7 +32,7 @@ use crate::repair::damaged_segments::{DamagedSegments, LayeredRow, ReadableList}
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::rocks::file_list::{Edit, ListedFile, table_name};
 use crate::rocks::log_files::{
-    ends_of_writes, is_list_damaged, logs, read_around_bad_sectors, sound_end, sound_writes,
+    ends_of_writes, is_list_damaged, logs, read_around_bad_sectors, skip_a_change, sound_end, sound_writes,
 };
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
@@ -54,6 +54,8 @@ pub(crate) struct DamagedDatabase {
     segments: DamagedSegments,
     /// Whether a table may be gone that no gap stands for.
     pub(crate) may_lack_tables: bool,
+    /// Whether the end of the log may be gone, with no head to show for it. It can have had only local rows and records.
+    pub(crate) may_lack_local_writes: bool,
     /// The first sequence number of the oldest file that has lost both rows and items, and so perhaps all trace of a delete.
     pub(crate) traceless_from: Option<u64>,
     /// No change before the one with this sequence number is lost.
@@ -85,6 +87,7 @@ impl DamagedDatabase {
             gaps: Vec::new(),
             segments: DamagedSegments::default(),
             may_lack_tables: false,
+            may_lack_local_writes: false,
             traceless_from: None,
             intact_before: u64::MAX,
             collected: CollectedPlaces::read_for_salvage(rows),
@@ -93,7 +96,7 @@ impl DamagedDatabase {
         };
         let list = FileList::read(rows)?;
         database.read_tables(rows, &list)?;
-        database.read_logs(rows)?;
+        database.read_logs(rows, &list)?;
         if database.format > Format::Eleven {
             database.read_segments(rows, &list)?;
         }
@@ -257,7 +260,7 @@ impl DamagedDatabase {
     }
 
     /// Every write to the log is counted and numbered (see `count_logged_writes`), which shows whether any is gone.
-    fn read_logs(&mut self, rows: &Path) -> Result<()> {
+    fn read_logs(&mut self, rows: &Path, list: &FileList) -> Result<()> {
         let mut skips_a_write = false;
         for log in logs(rows) {
             let bytes = read_around_bad_sectors(&log)?;
@@ -293,12 +296,14 @@ impl DamagedDatabase {
         let may_hide_last =
             |(gap, newest): &(Gap, u64)| gap.contains(keys::WRITES_STATED) && *newest >= stated_at;
         let is_last_known = !numbers.is_empty() || !self.gaps.iter().any(may_hide_last);
-        let ends_early = stated < Level::read(rows).writes
-            && (is_last_known || self.lacks_a_noted_head(rows)?);
+        let may_end_early = stated < Level::read(rows).writes;
+        let ends_early = may_end_early && (is_last_known || self.lacks_a_noted_head(rows)?);
+        self.may_lack_local_writes = may_end_early;
         let lacks_earlier_write = if has_counts {
             added_up < stated
         } else {
-            skips_a_write
+            let flushed = self.tables.iter().map(|it| it.file.last_sequence);
+            skips_a_write || skip_a_change(rows, flushed.fold(list.last_sequence, u64::max))?
         };
         if has_hole || ends_early || lacks_earlier_write || stated == 0 {
             self.gaps.push((Gap::everything(), u64::MAX));
@@ -445,7 +450,8 @@ impl DamagedDatabase {
     /// How many visible rows `table` had. `None` if a part of that count may be lost, or be there twice.
     pub(crate) fn row_count(&self, table: siding_crdt::TableId) -> Result<Option<u64>> {
         let mut count = 0u64;
-        if self.may_lack_tables || self.is_order_in_doubt() || self.has_gap_in(keys::TABLE_SIZE) {
+        let may_lack_changes = self.may_lack_tables || self.may_lack_local_writes;
+        if may_lack_changes || self.is_order_in_doubt() || self.has_gap_in(keys::TABLE_SIZE) {
             return Ok(None);
         }
         self.scan_histories(keys::TABLE_SIZE, u64::MAX, |history| {

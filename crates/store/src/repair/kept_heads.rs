@@ -9,6 +9,9 @@
 //! - a head that depends on a place which is given up, since it has only a part of some transaction;
 //! - a head that covers collected deletes of which this node could then tell nobody.
 //!
+//! A row that was collected here stays gone, even if the lane of its delete goes back. No head would then stand for that delete, and a
+//! peer could come to the same heads with the row alive. So such a scope gets a [head that does](KeptHeads::heads_for_lost_deletes).
+//!
 //! A lane that goes back is sent again, and may have millions of rows. So if the damage is known to have taken nothing but live rows, the
 //! heads stay, and repair fills their holes (`holes.rs`).
 
@@ -246,6 +249,37 @@ impl<'a> KeptHeads<'a> {
         let lanes = self.candidates.iter();
         let newest = lanes.filter_map(|(lane, heads)| Some((*lane, heads.last()?.clone())));
         newest.collect()
+    }
+
+    /// A head by `origin` for each scope that lacks rows whose collected deletes the kept heads may not cover. Its one place is inside
+    /// its horizon, so no node comes to cover it without a live set that lacks those rows.
+    pub(super) fn heads_for_lost_deletes(&self, origin: Origin) -> Result<VersionVector> {
+        let mut horizons = BTreeMap::from_iter(self.old_database.collected.horizons());
+        for lane in self.lanes().into_iter().filter(|it| !self.was_dropped(*it)) {
+            let readable = self.readable.get(&lane);
+            // The newest horizon may be lost with its head.
+            let horizon = if self.old_database.is_in_gap(&keys::head(lane.0, lane.1)) {
+                self.last_position(lane)
+            } else {
+                readable.map_or(0, |head| head.horizon.position)
+            };
+            let noted = horizons.entry(lane).or_default();
+            *noted = horizon.max(*noted);
+        }
+        // A row whose root no kept horizon covers comes again with its lane.
+        let mut collected_in = BTreeSet::new();
+        for ((scope, _), head) in self.heads() {
+            collected_in.extend((head.horizon.position > 0).then_some(scope));
+        }
+        let mut heads = VersionVector::new();
+        for (lane, horizon) in horizons {
+            if collected_in.contains(&lane.0) && self.kept(lane)? < horizon {
+                let mut head = Head::new(origin);
+                (head.position, head.horizon.position) = (1, 1);
+                heads.insert((lane.0, origin.writer()), head);
+            }
+        }
+        Ok(heads)
     }
 
     /// The places beyond the kept heads, as far as the readable ones.

@@ -43,8 +43,9 @@ impl LocalRows {
         for (&table, &kept) in &self.kept {
             let [first, last] =
                 [0, u128::MAX].map(|row| keys::row(keys::DOCUMENT, RowKey::new(table, RowId(row))));
-            let is_touched =
-                old_database.may_lack_tables || old_database.has_gap_between(&first, &last);
+            let is_touched = old_database.may_lack_tables
+                || old_database.may_lack_local_writes
+                || old_database.has_gap_between(&first, &last);
             let count = old_database.row_count(table)?;
             let missing = count.unwrap_or(0).saturating_sub(kept);
             let was_empty = count == Some(0) && kept == 0;

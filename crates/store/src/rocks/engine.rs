@@ -151,6 +151,11 @@ impl Engine {
         options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
         // Naming the one column family gives us the handle that batched reads need.
         let family = || [(rocksdb::DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
+        // Opening turns the logs into a table. If the count cannot be read, only they can tell a salvage of their gap.
+        if crate::rocks::file_list::may_lack_a_log(&path)? {
+            let db = DB::open_cf_with_opts_for_read_only(&options, &path, family(), false);
+            count_logged_writes(&db.map_err(at_opening)?)?;
+        }
         let opened = DB::open_cf_with_opts(&options, &path, family()).map_err(at_opening);
         let complete = |db: DB| {
             folder.sync()?;

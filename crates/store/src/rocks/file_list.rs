@@ -10,7 +10,7 @@ use std::path::Path;
 use siding_crdt::bytes::Reader;
 use siding_disk::Result;
 
-use crate::rocks::log_files::{ends_of_writes, sound_writes};
+use crate::rocks::log_files::{ends_of_writes, skip_a_change, sound_writes};
 use crate::rocks::table_file::Gap;
 use crate::rocks::watermark::{Level, current_list};
 
@@ -156,6 +156,15 @@ pub(crate) fn drop_failed_ingestion(rows: &Path) -> Result<()> {
         break;
     }
     Ok(())
+}
+
+/// Whether the logs in `rows` may not go on from where the tables end. A failed ingestion leaves such a gap too.
+pub(crate) fn may_lack_a_log(rows: &Path) -> Result<bool> {
+    let Ok(list) = current_list(rows).and_then(|(_, path)| fs::read(path)) else {
+        return Ok(false);
+    };
+    let edits = sound_writes(&list).filter_map(|edit| Edit::decode(&edit));
+    skip_a_change(rows, edits.map(|it| it.last_sequence).max().unwrap_or(0))
 }
 
 pub(crate) fn table_name(number: u64) -> String {

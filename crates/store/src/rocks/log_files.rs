@@ -176,6 +176,20 @@ pub(crate) fn reach(rows: &Path, sequence: Option<u64>) -> bool {
     sequence.is_none_or(|sequence| sequence < end)
 }
 
+/// Whether the logs in `rows` lack a change that came after the one numbered `flushed`, and before one that they have.
+pub(crate) fn skip_a_change(rows: &Path, flushed: u64) -> Result<bool> {
+    let mut next = flushed.saturating_add(1);
+    for log in logs(rows) {
+        for write in sound_writes(&read_around_bad_sectors(&log)?) {
+            if write.first_chunk().map(|it| u64::from_le_bytes(*it)) > Some(next) {
+                return Ok(true);
+            }
+            next = next.max(end_of_write(&write).unwrap_or(0));
+        }
+    }
+    Ok(false)
+}
+
 /// The sequence number after those of a write.
 fn end_of_write(write: &[u8]) -> Option<u64> {
     let (first, rest) = write.split_first_chunk()?;

@@ -28,6 +28,13 @@ impl Writers {
         self.origins[size as usize]
     }
 
+    /// One more writer, for the heads that a salvage makes up.
+    pub(crate) fn salvager(&self) -> Origin {
+        // It must differ from the nonces of `renew` and `renew_editor`.
+        let (node, nonce) = (self.origins[0].node, self.ids[0].0.rotate_left(32));
+        Origin { node, nonce }
+    }
+
     /// Replaces all writers with ones that have never written.
     pub(crate) fn renew(&mut self) {
         *self = Self::new(self.origins[0].node, self.ids.map(|id| id.0));

@@ -6,22 +6,26 @@
 //!
 //! A sender counts as lacking the update until it is known to cover it. If it does, it has had both writes, and has judged them itself.
 //!
+//! A change of type puts a value at another dot, and only its version still names the update. A state lacks that if it is behind in
+//! the update's lane, and covers no write there that is known to be as late.
+//!
 //! The node then commits the update again with an edit, just before the merge. From there on it is a lost update like any other, and
 //! the merge rule is what it was. Nodes that do so for one update write the same cell.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use siding_crdt::{
-    Cell, ColumnId, Document, Edit, NodeId, Role, RowKey, ScopeId, ScopeSet, ScopeTag, Seq, TableId,
+    Cell, ColumnId, Document, Dot, Edit, NodeId, Role, RowKey, ScopeId, ScopeSet, ScopeTag, Seq, TableId, Version, VersionVector, WriterId,
 };
 use siding_disk::{Error, Result};
 
 use crate::input::batch::Publication;
 use crate::input::changes::{Changes, Chunk};
-use crate::input::unmarked::{ComparedHeads, Witness, is_unmarked};
+use crate::input::unmarked::{ComparedHeads, Witness, is_original, is_unmarked};
 use crate::keys::Lane;
 use crate::read::snapshot::Snapshot;
 use crate::sort::run::Merge;
@@ -32,6 +36,9 @@ use crate::upgrade::UNMARKED_HEADS;
 const FIRST_NUMBER: u32 = 1 << 28;
 /// They go by their time, in seconds since 2020, so that an author's later one ends its earlier.
 const YEAR_2020: u64 = 1_577_836_800;
+
+/// So many of the last places that a state covers are read, to tell how late it has come.
+const PLACES_READ: Seq = 4096;
 
 type Positions = BTreeMap<Lane, Seq>;
 
@@ -70,7 +77,7 @@ impl FirstMeetings {
         let mut lanes = BTreeSet::new();
         // A first copy brings the schema too, and meets nothing.
         let mut gained = BTreeSet::new();
-        for &(lane, table, column) in publication.batches.iter().flat_map(|it| &it.unmarked.0) {
+        for (lane, table, column) in unmarked_columns(publication, &now)? {
             if !now.holdings().contains(lane.0) || now.row_count(table) == 0 {
                 gained.insert(lane);
             }
@@ -89,8 +96,10 @@ impl FirstMeetings {
         let judge = Judge {
             shown: now.shown_scopes(),
             now: &now,
+            arriving: &publication.heads,
             witnesses: &publication.witnesses,
             arrivals: &arrivals,
+            times: RefCell::default(),
         };
         judge.keep_losers(store, updates)?;
         let lanes = lanes.into_iter().map(|it| Ok((it, position(&now, it)?)));
@@ -166,6 +175,26 @@ impl FirstMeetings {
     }
 }
 
+/// Where `publication` may bring unmarked updates. A converted one counts in the lane that it was written in, unless that is here already.
+fn unmarked_columns(
+    publication: &Publication,
+    now: &Snapshot,
+) -> Result<Vec<(Lane, TableId, ColumnId)>> {
+    let mut columns = Vec::new();
+    for batch in &publication.batches {
+        columns.extend(&batch.unmarked.originals);
+        for &((scope, author), table, column) in &batch.unmarked.conversions {
+            let least = WriterId(author.0.saturating_sub(Version::CONVERSIONS_MAX as u64));
+            for (&lane, head) in publication.heads.range((scope, least)..(scope, author)) {
+                if head.traceable_from.is_none() && position(now, lane)? < head.position {
+                    columns.push((lane, table, column));
+                }
+            }
+        }
+    }
+    Ok(columns)
+}
+
 fn caught_up_key(peer: NodeId) -> Vec<u8> {
     [HAS_CAUGHT_UP, &peer.0].concat()
 }
@@ -212,8 +241,21 @@ fn lane_of(cell: &Cell) -> Lane {
 struct Judge<'a> {
     now: &'a Snapshot,
     shown: ScopeSet,
+    arriving: &'a VersionVector,
     witnesses: &'a [Witness],
     arrivals: &'a Arrivals,
+    /// The answers of [`Self::time_by`] so far.
+    times: RefCell<BTreeMap<(Lane, Seq), u64>>,
+}
+
+/// An unmarked update.
+struct Update<'a> {
+    /// As it was written.
+    version: Version,
+    /// The cell that is judged.
+    cell: &'a Cell,
+    /// A move copies a write and a change of type converts it, and a node may know it by any of those.
+    forms: Vec<&'a Cell>,
 }
 
 impl Judge<'_> {
@@ -237,8 +279,8 @@ impl Judge<'_> {
                 let cells = Vec::from_iter(stored.proven_cells().chain(arriving));
                 let mut kept = Vec::new();
                 for cell in &cells {
-                    if self.is_lost(key, &stored, cell, &cells)? {
-                        kept.push(with_edit(key, &stored, cell, home));
+                    if let Some(update) = self.lost_update(key, &stored, cell, &cells)? {
+                        kept.push(with_edit(key, &stored, &update, home));
                     }
                 }
                 if !kept.is_empty() {
@@ -259,63 +301,78 @@ impl Judge<'_> {
         Ok(())
     }
 
-    /// Whether `update` is unmarked, and is beaten by one of the row's `cells` that had not seen it.
-    fn is_lost(
+    /// The unmarked update that `cell` is, if it is beaten by one of the row's `cells` that had not seen it.
+    fn lost_update<'c>(
         &self,
         key: RowKey,
         stored: &Document,
-        update: &Cell,
-        cells: &[&Cell],
-    ) -> Result<bool> {
-        let is_of_insert = |root: &Cell| root.version.transaction() == update.version.transaction();
-        if !is_unmarked(update) || stored.cell(ColumnId::LOCATION).is_some_and(is_of_insert) {
-            return Ok(false);
+        cell: &'c Cell,
+        cells: &[&'c Cell],
+    ) -> Result<Option<Update<'c>>> {
+        let column = cells.iter().copied().filter(|it| it.column == cell.column);
+        let greater = (column.clone()).filter(|it| it.may_win() && it.version > cell.version);
+        if !is_unmarked(cell) || greater.clone().next().is_none() {
+            return Ok(None);
         }
-        let column = cells
-            .iter()
-            .copied()
-            .filter(|it| it.column == update.column);
-        // A move copies a write, and a node may know it by any of its copies.
-        let forms = Vec::from_iter(column.clone().filter(|it| it.version == update.version));
-        if forms.iter().any(|it| it.edit.is_some() || it.erased) {
-            return Ok(false);
+        let Some(version) = self.written_as(cell, stored)? else {
+            return Ok(None);
+        };
+        let forms = column.filter(|it| (version..=cell.version).contains(&it.version));
+        let update = Update {
+            version,
+            cell,
+            forms: forms.collect(),
+        };
+        if update.forms.iter().any(|it| it.edit.is_some() || it.erased) {
+            return Ok(None);
         }
-        for greater in column.filter(|it| it.may_win() && it.version > update.version) {
-            if self.was_made_without(greater, update, &forms)? {
-                return Ok(self
-                    .now
-                    .schema()
-                    .keeps_losing_updates(key.table, update.column));
+        for greater in greater {
+            if self.was_made_without(greater, &update)? {
+                let is_kept = (self.now.schema()).keeps_losing_updates(key.table, cell.column);
+                return Ok(is_kept.then_some(update));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
-    /// Whether some state covers `greater`, and none of the `forms` of `update`.
-    fn was_made_without(&self, greater: &Cell, update: &Cell, forms: &[&Cell]) -> Result<bool> {
+    /// The version of the update that `cell` is, or was converted from.
+    fn written_as(&self, cell: &Cell, stored: &Document) -> Result<Option<Version>> {
+        let Some(insert) = stored.cell(ColumnId::LOCATION).map(|root| root.version) else {
+            return Ok(None);
+        };
+        let is_update = |it: &Version| it.transaction() != insert.transaction();
+        if is_original(cell) {
+            return Ok(Some(cell.version).filter(is_update));
+        }
+        for source in cell.version.sources().skip(1) {
+            let lane = (cell.scope, source.author);
+            let head = self.now.head(lane.0, lane.1)?;
+            if let Some(head) = head.as_ref().or(self.arriving.get(&lane)) {
+                // A row that was given a new id has values from before its insert.
+                let is_old_update = head.traceable_from.is_none() && source > insert;
+                return Ok(Some(source).filter(|it| is_old_update && is_update(it)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether some state covers `greater`, and not `update`.
+    fn was_made_without(&self, greater: &Cell, update: &Update<'_>) -> Result<bool> {
         let (lane, at) = (lane_of(greater), greater.place.position);
-        let stored = self.now.head(lane.0, lane.1)?;
+        let (scope, stored) = (update.cell.scope, self.now.head(lane.0, lane.1)?);
         // An urgent transaction goes ahead of what it has replaced.
         let stored = stored.filter(|head| head.reissued_from().is_none());
-        let lacks_all = |covered: &dyn Fn(Lane) -> Result<Seq>| {
-            for form in forms {
-                if form.place.position <= covered(lane_of(form))? {
-                    return Ok(false);
-                }
-            }
-            Ok::<_, Error>(true)
-        };
         if stored.is_some_and(|head| at <= head.position)
-            && self.shown.contains(update.scope)
-            && lacks_all(&|lane| position(self.now, lane))?
+            && self.shown.contains(scope)
+            && self.is_lacked(update, &|lane| position(self.now, lane))?
         {
             return Ok(true);
         }
         for witness in self.witnesses {
             if let Some(compared) = &witness.compared
-                && compared.scopes.contains(update.scope)
+                && compared.scopes.contains(scope)
                 && witness.has_shown(lane) >= Some(at)
-                && lacks_all(&|lane| {
+                && self.is_lacked(update, &|lane| {
                     let shown = witness.has_shown(lane).unwrap_or(0);
                     Ok(shown.max(self.position_by(compared, lane)?))
                 })?
@@ -324,6 +381,39 @@ impl Judge<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Whether a state that has `covered` so much of each lane may lack `update`.
+    fn is_lacked(&self, update: &Update<'_>, covered: &dyn Fn(Lane) -> Result<Seq>) -> Result<bool> {
+        for form in &update.forms {
+            if form.place.position <= covered(lane_of(form))? {
+                return Ok(false);
+            }
+        }
+        if update.forms.iter().any(|it| is_original(it)) {
+            return Ok(true);
+        }
+        let lane = (update.cell.scope, update.version.author);
+        let (arriving, covered) = (self.arriving.get(&lane), covered(lane)?);
+        let end = position(self.now, lane)?.max(arriving.map_or(0, |it| it.position));
+        Ok(covered < end && self.time_by(lane, covered)? < update.version.time.micros)
+    }
+
+    /// A time up to which the writer's transactions are all among the first `covered` places of its lane.
+    fn time_by(&self, lane @ (scope, writer): Lane, covered: Seq) -> Result<u64> {
+        if let Some(known) = self.times.borrow().get(&(lane, covered)) {
+            return Ok(*known);
+        }
+        let head = self.now.head(scope, writer)?;
+        let mut time = (head.filter(|it| it.position <= covered)).map_or(0, |it| it.latest);
+        let first = covered.saturating_sub(PLACES_READ);
+        for item in (self.now).items(scope, Dot::new(writer, first)..=Dot::new(writer, covered)) {
+            for cell in item?.cells.iter().filter(|it| is_original(it)) {
+                time = time.max(cell.version.time.micros);
+            }
+        }
+        self.times.borrow_mut().insert((lane, covered), time);
+        Ok(time)
     }
 
     /// How far a peer covers the unmarked updates of `lane`, at the least.
@@ -341,13 +431,14 @@ impl Judge<'_> {
 }
 
 /// `update` as today's release would have written it, for the row that is `stored` in the scope `home`.
-fn with_edit(key: RowKey, stored: &Document, update: &Cell, home: ScopeId) -> Cell {
+fn with_edit(key: RowKey, stored: &Document, update: &Update<'_>, home: ScopeId) -> Cell {
+    let (author, update) = (update.version.author, update.cell);
     let seconds = (update.version.time.micros / 1_000_000).saturating_sub(YEAR_2020);
     // If it is arriving together with what beats it, it must not be shown before the rest of its transaction.
     let shown = stored.cell(update.column);
     let changes_nothing_shown = shown.is_some_and(|it| it.version >= update.version);
     let edit = Edit {
-        author: update.version.author,
+        author,
         first: FIRST_NUMBER,
         last: FIRST_NUMBER + seconds.min(1 << 30) as u32,
         role: if changes_nothing_shown {

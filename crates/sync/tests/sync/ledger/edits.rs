@@ -23,8 +23,8 @@ pub struct Edits {
     ended: BTreeMap<Option<u64>, BTreeSet<Given>>,
     /// The transactions by which each run of a node has edited each row.
     by_run: BTreeMap<(RowKey, WriterId), Vec<u64>>,
-    /// Those among them of which one was undecided or refused when another was made. Either may replace the other's value.
-    overlapping: BTreeSet<(RowKey, u64)>,
+    /// For each of them, the others that were undecided or refused when it was made, or the other way round. Either may replace the other's value.
+    overlapping: BTreeMap<(RowKey, u64), BTreeSet<u64>>,
     /// Until repair, a node may then list values that were replaced.
     pub has_dropped_marks: bool,
 }
@@ -52,9 +52,10 @@ impl Ledger {
         let committed = self.committed_numbers();
         let earlier = self.edits.by_run.entry((key, run)).or_default();
         for other in earlier.iter().filter(|it| !committed.contains(it)) {
-            self.edits
-                .overlapping
-                .extend([(key, *other), (key, number)]);
+            for (one, twin) in [(number, *other), (*other, number)] {
+                let twins = self.edits.overlapping.entry((key, one)).or_default();
+                twins.insert(twin);
+            }
         }
         earlier.push(number);
         let mut values = Vec::new();
@@ -175,19 +176,33 @@ impl Ledger {
     }
 
     /// Whether either of this transaction and another may have replaced the other's value in the row.
-    pub(super) fn overlaps(&self, key: RowKey, number: u64) -> bool {
-        self.edits.overlapping.contains(&(key, number))
+    fn overlaps(&self, key: RowKey, number: u64) -> bool {
+        self.edits.overlapping.contains_key(&(key, number))
     }
 
-    /// A node that has every write lists exactly the lost values. Returns how many those are.
-    pub fn assert_lost_values_are_listed(&self, snapshot: &Snapshot) -> usize {
-        let committed = self.committed_numbers();
-        let mut ended = BTreeSet::<Given>::new();
+    /// Whether a transaction that overlaps this one has given the column a value too, and a commit or a dismissal has ended that.
+    /// The two can have one number among the row's edits, so whoever has seen the one has seen the other.
+    pub(super) fn has_ended_twin(&self, key: RowKey, column: ColumnId, number: u64) -> bool {
+        let Some(twins) = self.edits.overlapping.get(&(key, number)) else {
+            return false;
+        };
+        let is_twins = |given: &Given| (given.0, given.1) == (key, column) && twins.contains(&given.2);
+        self.ended_values().iter().any(is_twins)
+    }
+
+    fn ended_values(&self) -> BTreeSet<Given> {
+        let (committed, mut ended) = (self.committed_numbers(), BTreeSet::new());
         for (number, values) in &self.edits.ended {
             if number.is_none_or(|number| committed.contains(&number)) {
                 ended.extend(values);
             }
         }
+        ended
+    }
+
+    /// A node that has every write lists exactly the lost values. Returns how many those are.
+    pub fn assert_lost_values_are_listed(&self, snapshot: &Snapshot) -> usize {
+        let (committed, ended) = (self.committed_numbers(), self.ended_values());
         let listed = self.listed_updates(snapshot, &ScopeSet::Everything);
         for (given @ (key, column, number, is_repeat), value) in &self.edits.given {
             let is_unclear = self.damaged.contains(key) || self.overlaps(*key, *number);

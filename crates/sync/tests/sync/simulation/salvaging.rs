@@ -11,6 +11,8 @@ use rand::Rng;
 use siding_store::{ColumnId, Document, RowKey, Snapshot};
 
 use super::{NODES, Simulation, run_seeds, seeds};
+use crate::collection::{collect_hastily, delete};
+use crate::fleet::{Fleet, Tuning};
 use crate::ledger::all_rows;
 use crate::membership::release_given_up_places;
 
@@ -113,4 +115,45 @@ fn a_salvage_leaves_no_deleted_row_alive() {
     let count = LOST_DELETES.load(Ordering::Relaxed);
     println!("{count} deletes were lost");
     assert!(count > 0 || seeds().len() == 1);
+}
+
+/// STORE-403.
+#[test]
+fn a_collected_row_stays_gone_if_a_salvage_gives_up_the_place_of_its_delete() {
+    for seed in [32090156, 32090372] {
+        Simulation::salvaging(seed, false).run();
+    }
+}
+
+/// The same, step by step. The mate is sent a live set since it is behind, and the depot is not behind.
+#[test]
+fn a_row_that_a_salvaged_node_has_taken_from_a_mate_does_not_come_back_from_the_depot() {
+    let (depot, salvaged, mate) = (0, 1, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "all"]);
+    let [kept, first] = [(); 2].map(|()| fleet.insert(depot, "a", 1)[0]);
+    fleet.sync(mate, depot);
+    let second = fleet.insert(depot, "a", 1)[0];
+    fleet.sync(salvaged, depot);
+    fleet.restart(salvaged);
+    fleet.update(salvaged, &[kept], b"spoilt");
+    delete(&mut fleet, salvaged, &[first, second]);
+    collect_hastily(&fleet, salvaged);
+
+    let folder = fleet.folder(salvaged);
+    fleet.stop(salvaged);
+    let log = newest(&folder.join("rows"), "log").unwrap();
+    let mut bytes = fs::read(&log).unwrap();
+    let at = bytes.windows(6).position(|it| it == b"spoilt").unwrap();
+    bytes[at] ^= 0x55;
+    fs::write(log, bytes).unwrap();
+    fs::write(folder.join("CONDEMNED"), "").unwrap();
+    fleet.enrol(salvaged, "all");
+    fleet.store(salvaged).salvage_alone().unwrap();
+    fleet.restart(salvaged);
+    release_given_up_places(fleet.store(salvaged));
+
+    fleet.sync(mate, salvaged);
+    assert_eq!(fleet.rows(mate), 1);
+    fleet.sync(mate, depot);
+    assert_eq!([mate, depot].map(|node| fleet.rows(node)), [1, 1]);
 }
