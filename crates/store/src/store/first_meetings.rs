@@ -175,6 +175,18 @@ impl FirstMeetings {
     }
 }
 
+impl Store {
+    /// Whether `peer` may lack an unmarked update that this node has, so that its batches need a [`Witness`] that has compared heads.
+    pub fn may_lack_unmarked_updates(&self, peer: NodeId) -> bool {
+        let now = self.snapshot();
+        let may_lack = || {
+            let has_any = !self.first_meetings.unmarked_heads(&now)?.is_empty();
+            Ok::<_, Error>(has_any && now.local(&caught_up_key(peer))?.is_none())
+        };
+        may_lack().unwrap_or(true)
+    }
+}
+
 /// Where `publication` may bring unmarked updates. A converted one counts in the lane that it was written in, unless that is here already.
 fn unmarked_columns(
     publication: &Publication,

@@ -72,6 +72,7 @@ impl Scheduler {
         }
         let mut waiting = ready.transfers;
         waiting.retain(|transfer| !transfer.is_applying() && !transfer.is_lent);
+        waiting.retain(|it| it.peer_heads.as_ref().is_none_or(|it| !it.is_awaited()));
         arrivals.put_off(&mut waiting);
 
         // A stream that small turns cannot keep up with would fill its sender's window, and wait

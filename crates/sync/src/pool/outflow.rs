@@ -80,6 +80,15 @@ impl Outflow {
         self.carried.remove(&number);
     }
 
+    /// Takes in a `piece` that has come from a mate. If that was to carry it, it cannot, and the piece is late from `now`.
+    pub(super) fn take_back(&mut self, piece: &Piece, mate: Initials, now: Instant) {
+        for carried in self.carried.values_mut() {
+            if carried.carrier == mate && carried.owed.piece.name == piece.name {
+                carried.due = now;
+            }
+        }
+    }
+
     pub(super) fn note_read(&mut self) -> Result<()> {
         let read = self.unread.pop_front().map(drop);
         read.ok_or(Error::Malformed("it answers nothing that was sent"))

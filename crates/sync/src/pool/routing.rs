@@ -120,6 +120,11 @@ impl Links {
             Message::Read => link.outflow.note_read()?,
             Message::Piece(piece) => {
                 link.say(Message::Crossed);
+                if relation == Relation::Mate {
+                    for depot in self.with_relation(Relation::Depot) {
+                        self.get(depot).outflow.take_back(&piece, id.peer, now);
+                    }
+                }
                 // One that is not wanted may have passed its recipe.
                 if !self.deliver(&piece) || relation == Relation::Depot {
                     self.get(id).received.add(piece.name, piece.bytes, now);
@@ -142,9 +147,9 @@ impl Links {
                 if !remove_one(&mut link.our_offers, depot) {
                     return Err(Error::Malformed("it takes what was not offered"));
                 }
-                if let Some((depot, _)) = self.find(depot) {
-                    self.get(depot).send_across(piece, now);
-                }
+                // An offer outlasts its link to the depot. The piece then goes back, or its sender would wait until it is late.
+                let onward = self.find(depot).map_or(id, |(depot, _)| depot);
+                self.get(onward).send_across(piece, now);
             }
             Message::Mates(_) | Message::Forward(..) | Message::Room(_) => {}
         }

@@ -510,6 +510,7 @@ impl Round {
                     behind: owed.clone(),
                 },
             );
+            self.receiver.end_wait_for_comparison();
             let mut resumed = VecDeque::new();
             if let Some(resumption) = self.resumption.take() {
                 resumption.correct(&mut owed, &shared.snapshot)?;

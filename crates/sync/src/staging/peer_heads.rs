@@ -3,6 +3,7 @@
 //! The store needs it to [judge updates](Witness) of 0.3.0 and earlier. It is kept only in memory.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -11,12 +12,13 @@ use siding_store::{ComparedHeads, Dependency, NodeId, Seq, Witness};
 use crate::proto::manifest::{Lane, Manifest};
 
 /// All transfers of the round share one.
-#[derive(Default)]
 pub(crate) struct PeerHeads {
     /// A batch can begin before the comparison has ended here.
     compared: Mutex<Option<Arc<ComparedHeads>>>,
     /// A step names only its own lanes, so this has those of all batches and promises so far.
     ahead: Mutex<Arc<BTreeMap<Lane, Seq>>>,
+    /// Whether the round's batches wait for the comparison. Without it, every old update that they beat would pass for unseen.
+    is_awaited: AtomicBool,
 }
 
 /// Those of each peer's latest comparison, for the transfers that have come in no round or before its comparison ended.
@@ -24,6 +26,23 @@ pub(crate) struct PeerHeads {
 pub(crate) struct LatestHeads(Mutex<HashMap<NodeId, Weak<PeerHeads>>>);
 
 impl PeerHeads {
+    pub(crate) fn new(is_awaited: bool) -> Self {
+        Self {
+            compared: Mutex::default(),
+            ahead: Mutex::default(),
+            is_awaited: is_awaited.into(),
+        }
+    }
+
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.is_awaited.load(Ordering::Acquire)
+    }
+
+    /// For when the comparison or its round has ended. Tells whether any batch may have waited.
+    pub(crate) fn end_wait(&self) -> bool {
+        self.is_awaited.swap(false, Ordering::AcqRel)
+    }
+
     pub(crate) fn note_batch(&self, manifest: &Manifest) {
         // This node has yet to hear that its sender has applied those.
         if !manifest.is_relayed {

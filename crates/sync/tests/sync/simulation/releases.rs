@@ -112,3 +112,9 @@ fn two_releases_agree_and_nodes_that_are_too_old_deliver() {
     println!("{count} nodes that were too old have delivered");
     assert!(count > 0 || !is_many);
 }
+
+/// SYNC-990.
+#[test]
+fn a_strict_commit_does_not_wait_for_a_carrier_that_has_lost_its_link() {
+    Simulation::releasing(32050342, false).run();
+}
