@@ -8,11 +8,11 @@ The promises' ids are the review's, and not those of docs/promises.md. `--case` 
 
 | verdict | rows |
 | --- | --- |
-| [Fixed](#fixed) | 63 |
+| [Fixed](#fixed) | 64 |
 | [Tried and not reproduced](#tried-and-not-reproduced) | 12 |
-| [Shown to have no fix](#shown-to-have-no-fix) | 29 |
+| [Shown to have no fix](#shown-to-have-no-fix) | 31 |
 | [No bug](#no-bug) | 19 |
-| [Open, with an expected failure](#open-with-an-expected-failure) | 31 |
+| [Open, with an expected failure](#open-with-an-expected-failure) | 28 |
 | [Open, no test](#open-no-test) | 67 |
 | [Not tried](#not-tried) | 32 |
 | All | 253 |
@@ -21,6 +21,7 @@ The promises' ids are the review's, and not those of docs/promises.md. `--case` 
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
+| LEFT-4 | loss | Two losses were never listed | `--case LEFT-4`: [first-meetings](first-meetings.md) |
 | LEFT-6 | wrong answer | A row that is settled twice, or a collected one of 0.1.0, comes back | `late_move_revives_a_collected_row_that_a_lone_node_of_0_1_0_gave_its_scope`. Settling twice was not reproduced |
 | LEFT-7 | wrong answer | A restored node answers from old data | `--case LEFT-7`. A whole disk is a limit |
 | LIMIT-8 | limit | A restored node serves old data | As LEFT-7 |
@@ -112,6 +113,8 @@ Each rests on an argument, most often that two histories leave a node the same b
 
 | row | kind | what | test, page or reason |
 | --- | --- | --- | --- |
+| LIMIT-13 | limit | A transaction can show before what it read | [LIMIT-13](bugs/LIMIT-13-a-transaction-shows-before-what-it-read.md) |
+| O6, O17 | default | Work can show before what it read | As LIMIT-13 |
 | STRICT-11 | loss | An unconfirmed strict commit is dropped | Beaten values are fixed. No peer can know when to warn after a snapshot: [STRICT-11](bugs/strict-11-unconfirmed-commit-is-dropped.md) |
 | STRICT-2, 10, SCHEMA-94 | wrong answer | Serial keys repeat after a restore | They are listed: [STRICT-10](bugs/strict-10-restored-tablet-repeats-a-week.md) |
 | SCHEMA-71 | wrong answer | A tablet's cascade leaves a listed orphan | [SCHEMA-71](bugs/schema-71-tablet-cascade-spares-older-children.md) |
@@ -199,10 +202,7 @@ The requirements ask for it, or PostgreSQL does it too. For the promises this is
 | CHECK-2 | check | The check of work that passes a half was narrowed | Both narrowings are undone. 9 of 3,000 seeds then fail by a needless wait: `a_row_that_was_shared_long_ago_holds_nobody_back` (SYNC-500) |
 | B4, C20 | weaker | Moves hold batches, and fail regional reads | As LEFT-17 |
 | B8 | weaker | Some commits wait for a merge | As STRESS-3. The waits of large commits and DDL have no expected failure |
-| LEFT-4 | loss | Two losses were never listed | Fixed, but for a value that a change of type has converted: [first-meetings](first-meetings.md) |
 | SYNC-312 | wrong answer | A full depot, or a fleet with 0.6.0, takes what is left of a salvaged node's transaction | `--case SYNC-312`, and `nor_does_a_row_that_has_returned_to_an_earlier_scope` |
-| LIMIT-13 | limit | A transaction can show before what it read | `a_transaction_comes_after_what_it_read_in_another_scope` |
-| O6, O17 | default | Work can show before what it read | As LIMIT-13 |
 
 ## Open, no test
 

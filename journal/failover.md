@@ -46,6 +46,7 @@ To keep those as relays too, it would have to find their moves, which it now tak
 
 These changes gave seed 8 of `settled_late` a new path, on which a deleted row did not list an update. The simulation takes no row locks, so one node had two undecided strict transactions on that row, with one edit number.
 The delete had seen the second, and so ended the first. The check of living rows already allowed for such pairs. That of deleted rows now does too.
+At first it excused any update of such a pair. It now asks that the other has given the same column a value, and that a commit or a dismissal has ended that.
 
 ## A held batch that nobody passed on
 
@@ -57,5 +58,6 @@ But an answer is never passed on, so nothing that rested on it could be. A round
 **32050275: a wait that hid its reason.** A tablet had handed over position 5 of a scope, the surviving depot had only 4, and the other had been restored. That needs `siding.release`.
 But `Replica::doubt` gave the first held batch's doubt, which was an ordinary one, so neither the status nor the simulation's operator heard of the hand-over. It now prefers such a doubt, and the seed passes.
 
-**32050342 (SYNC-990, open): a strict commit took 3 s, where the check allows no time.** A restored depot had begun the author's batch of two positions and received no row of it. The other depot's offer was trimmed by that batch.
-Three simulated seconds later the commit was acknowledged, and every other check of the seed then passed. Why the rows did not come at once is not known. The seed passes before 0.7.0's changes to sync, which may be their fault or only another path.
+**32050342 (SYNC-990): a strict commit took 3 s, where the check allows no time.** A restored depot had begun the author's batch of two positions and received no row of it. We suspected the trimming of the other depot's offer.
+But the author had sent the rows, through its crew's pool. A mate had offered room on its link to that depot and had since lost the link, so it dropped the piece, which was sent again only once it was late.
+A mate now gives such a piece back, which takes no new message. One of 0.6.0 ignores it, and waits as before. The test is `a_strict_commit_does_not_wait_for_a_carrier_that_has_lost_its_link`.

@@ -31,8 +31,12 @@ and it had the winner. Either it wrote the winner over the update, or the update
 After a restart a staged batch has no round. We had thought that this needs every peer's acknowledgements on disk. One bit for each peer is enough, that it has had all of the old updates. Without that bit, all that it beats is listed.
 The lanes that may have old updates are now also recorded when a folder leaves 0.4.0 to 0.6.0, and when such updates arrive. So after any upgrade, merges from a peer that lacks earlier work read their rows twice until it has caught up.
 
-**What is left.** A change of type replaces the update by a converted cell at another dot, and nothing says which dot it had. To judge by the new one would list every value that an offline tablet replaces on purpose.
-`value_that_0_3_0_wrote_is_listed_if_a_change_of_type_has_converted_it` is the expected failure. By reading, a client's write that lands during the judged merge is missed too.
+**After a change of type.** That replaces the update by a converted cell at another dot, and nothing says which dot it had. To judge by the new one would list every value that an offline tablet replaces on purpose.
+But the cell's version still names the update's writer and time, and a lane's positions rise with time. So a state lacks the update only if it is behind in that lane, and covers no write there that is as late.
+A value that was seen is still listed if no later write of its lane survives among the last 4,096 places that the sender covers. By reading, a client's write that lands during the judged merge is missed.
+
+**A batch could be merged before its round's comparison had ended.** Its sender then counted as lacking every old update, and all that it had replaced on purpose was listed. The random fleet failed for that in 3 of 18 runs
+on busy cores. Such a batch now waits for the comparison, unless its sender is known to have caught up, and 24 of 24 runs passed. If the link breaks in that moment, those values are still listed.
 
 **A second design, which was taken out** (4177cbd3). Each node gave every old update an edit as soon as it had it, numbered by its dot, and a node that had already replaced the value wrote the mark.
 That deleted all of sync's part here, passed its random fleet on 9 seeds, and left only a scope that is being handed over. But it lost a value that 0.6.0 lists: in `odd_fleet_of_0_1_0`, east's update of visit 29

@@ -1,10 +1,8 @@
-# LIMIT-13 (open): a transaction can show before what it only read
+# LIMIT-13 (a limit): a transaction can show before what it only read
 
 - **How it shows:** A tablet reads a row of scope b and writes one of scope a. A mate that lacks b carries that write to a node with both, which shows it before the write that was read.
 - **Cause:** A head depends on the scopes that its transactions wrote, and nothing records a read without a lock. The manual says so, and the requirements promise only whole transactions.
-- **No proof that it must be so.** A transaction could depend on every scope that it read. Each such dependency would hold batches back as half a transaction does ([SYNC-500](sync-500-a-half-stops-a-scope-between-depots.md)),
-  and an urgent transaction would wait for the backlog that it is meant to pass. That was not built.
-- **Test:** `a_transaction_comes_after_what_it_read_in_another_scope` is expected to fail.
+- **Test of what happens:** `a_transaction_can_show_before_what_it_only_read_in_another_scope`.
 
 ## Options for 0.7.0
 
@@ -26,5 +24,17 @@ Two waits also need a new end: a depot's for a lost author, and that of a tablet
 No. The requirements promise a consistent local snapshot, and that a peer's transaction shows entirely or not at all. Both hold here: the reader shows whole transactions, and lacks one of them whole.
 [The manual](../../docs/guarantees.md#whole-transactions) promises an order after what a transaction overwrote, and after all that it could have read in the unscoped tables and in the scopes that it wrote. It names this very case as outside that order.
 
-It cannot be ended while 0.6.0 still gets rows. A head is signed, so a node of 0.6.0 can neither check nor pass on one with a new field, and the last option needs a feature. The first three fit today's heads,
-but each has a mate's or a tablet's batch held back for a scope that it only read, which would break what the manual does promise of crews that sync with no depot. So it stays open, with its expected failure.
+The manual of 0.5.0 had the same sentence, so no promise was narrowed for this.
+
+## Why no design has both
+
+To end it would break a promise that the brief does make. Take a writer and a reader with scopes a and b, and a mate with only a. The writer reads a write in b that the reader lacks, and commits in a.
+
+1. The writer meets the mate and leaves. The two must agree on a within 60 s, so the mate shows the transaction.
+2. The mate meets the reader, and no other node is in reach. The two must agree on a within 60 s, so the reader shows it too.
+3. The mate may never be sent anything of b, so the reader still lacks the write that was read.
+
+Whatever a head records, the reader can only choose between the order and the agreement. A transaction that *writes* both scopes forces the same choice. There the brief promises both, and we wait.
+Here it promises only the agreement.
+
+We had first argued only that 0.6.0 cannot pass on a head with a new field. That is a reason of this release, and no proof.

@@ -19,4 +19,4 @@
 
 [A second attempt at each proof](../limits-that-stand.md) left that only for values that lost before the upgrade. For those that meet after it, the expected failure is there again.
 
-**In 0.7.0** those are [listed at their first meeting](../first-meetings.md), which also says what is left.
+**In 0.7.0** those are [listed at their first meeting](../first-meetings.md).

@@ -12,5 +12,16 @@ Without the counts, a log also lacks a write if a sound record follows a flaw.
 
 **Test.** `a_lost_part_of_the_log_is_listed_although_a_table_has_lost_the_count_of_writes`.
 
-**What is left.** If the log is lost whole, and had only rows of local tables or local records, no head tells of it. Nor does anything tell of the older of two logs, if a crash during a flush,
-the loss of that file and a bad block at the counts all come together. Comparing the log's first sequence number with the tables' was tried for that, and failed: the first start has turned the log into a table by then.
+## A whole log
+
+That left two losses unlisted, and both were reproduced.
+
+**The older of two logs.** Comparing the log's first sequence number with the tables' had been tried, and failed, because the first start has turned the log into a table by then.
+Now a start that finds such a gap reads the count from a read-only database first. If that fails, the logs stay as they are, and the salvage finds the gap too.
+A failed ingestion leaves the same gap, so it counts only where the count cannot be read. Each start reads the logs once more for this.
+
+**A log with only local rows.** No head tells of those. If the watermark is ahead of the last count that can be read, every local table is now listed, since nothing can say which has lost a write.
+
+To list an unknown loss whenever the count is unreadable would have been shorter. But that block is in every table, so nearly any lost file would have raised an entry that no peer could end.
+
+**Tests.** The same test, and `a_lost_log_with_only_local_rows_is_listed_although_a_table_has_lost_the_count_of_writes`. That one passed unfixed at first, since its bad block also had the list of segments.

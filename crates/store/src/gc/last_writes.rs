@@ -24,6 +24,7 @@ use siding_crdt::{
 use siding_disk::Result;
 
 use crate::gc::deaths::{copied_rows, reopen};
+use crate::gc::settled;
 use crate::keys::{self, Sink};
 use crate::read::snapshot::Snapshot;
 
@@ -193,10 +194,19 @@ pub(crate) fn judge_late_writes(
     if stored.has_root() || change.has_root() || key.table < TableId::FIRST_USER {
         return Ok(());
     }
+    let is_write = |cell: &&Cell| cell.column.is_user() && !cell.erased && cell.may_win();
+    let mut ended = Vec::new();
+    for write in change.proven_cells().filter(is_write) {
+        if settled::was_ended(snapshot, stored, write)? {
+            ended.push(write.erasure(write.scope, &snapshot.schema().key_columns(key.table)));
+        }
+    }
+    for erasure in ended {
+        change.join_cell(erasure);
+    }
     if !keeps_all(snapshot) {
         return answer_stand_in(snapshot, key, stored, change);
     }
-    let is_write = |cell: &&Cell| cell.column.is_user() && !cell.erased && cell.may_win();
     let mut late = Vec::from_iter(change.proven_cells().filter(is_write));
     // A late node announces the key again on purpose, for its writes to be listed with. That is at a place of its own.
     let key_columns = snapshot.schema().key_columns(key.table);

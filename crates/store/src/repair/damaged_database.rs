@@ -32,7 +32,8 @@ use crate::repair::damaged_segments::{DamagedSegments, LayeredRow, ReadableList}
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::rocks::file_list::{Edit, ListedFile, table_name};
 use crate::rocks::log_files::{
-    ends_of_writes, is_list_damaged, logs, read_around_bad_sectors, skip_a_change, sound_end, sound_writes,
+    ends_of_writes, is_list_damaged, logs, read_around_bad_sectors, skip_a_change, sound_end,
+    sound_writes,
 };
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;

@@ -19,7 +19,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use siding_crdt::{
-    Cell, ColumnId, Document, Dot, Edit, NodeId, Role, RowKey, ScopeId, ScopeSet, ScopeTag, Seq, TableId, Version, VersionVector, WriterId,
+    Cell, ColumnId, Document, Dot, Edit, NodeId, Role, RowKey, ScopeId, ScopeSet, ScopeTag, Seq,
+    TableId, Version, VersionVector, WriterId,
 };
 use siding_disk::{Error, Result};
 
@@ -396,7 +397,11 @@ impl Judge<'_> {
     }
 
     /// Whether a state that has `covered` so much of each lane may lack `update`.
-    fn is_lacked(&self, update: &Update<'_>, covered: &dyn Fn(Lane) -> Result<Seq>) -> Result<bool> {
+    fn is_lacked(
+        &self,
+        update: &Update<'_>,
+        covered: &dyn Fn(Lane) -> Result<Seq>,
+    ) -> Result<bool> {
         for form in &update.forms {
             if form.place.position <= covered(lane_of(form))? {
                 return Ok(false);

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_store::{
     BlobId, BlobRef, ColumnId, Dependency, Document, Dot, Item, Location, NodeId, ScopeId,
-    ScopeSet, Snapshot,
+    ScopeSet, Snapshot, record_of_settling,
 };
 use siding_store::{HybridTimestamp, Version, WriterId};
 
@@ -430,6 +430,7 @@ impl Coordinator {
         if to_come.as_ref().is_some_and(BTreeSet::is_empty) {
             return Ok(Ok(()));
         }
+        let mut updated_scopes = BTreeSet::new();
         let mut parts = snapshot.locals(&name.header());
         parts.advance()?;
         while let Some((_, part)) = parts.advance()? {
@@ -461,6 +462,9 @@ impl Coordinator {
                         ));
                     }
                 }
+                if !change.has_root() {
+                    updated_scopes.extend(change.columns().map(|it| it.scope));
+                }
                 write_set.adopt(key, change)?;
             }
         }
@@ -471,6 +475,12 @@ impl Coordinator {
             return Ok(Err(
                 "it may have come already, and its rows have been deleted since",
             ));
+        }
+        updated_scopes.retain(|scope| snapshot.shown_scopes().contains(*scope));
+        for scope in updated_scopes {
+            let key = record_of_settling(scope, prepared.id);
+            let (seen, nothing) = (snapshot.document(key)?, [(ColumnId::FIRST_USER, b""); 0]);
+            write_set.update(key, &seen, Location::of(scope), nothing)?;
         }
         // The writer may well be one of this node's own required peers.
         write_set.skip_gate_to_settle();

@@ -491,10 +491,10 @@ fn a_large_held_batch_goes_in_pieces_between_its_holders_own_commits() {
     }
 }
 
-/// The writer has read the depot's row in b, and a mate that lacks b carries its transaction.
+/// A limit (LIMIT-13). The writer has read the depot's row in b, and a mate that lacks b carries its transaction. The reader must
+/// come to agree with that mate, which can never give it the write in b.
 #[test]
-#[should_panic(expected = "it shows before what it read")] // Open bug: LIMIT-13
-fn a_transaction_comes_after_what_it_read_in_another_scope() {
+fn a_transaction_can_show_before_what_it_only_read_in_another_scope() {
     let (depot, writer, mate, reader) = (0, 1, 2, 3);
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "a", "ab"]);
     let [read, written] = ["b", "a"].map(|name| fleet.insert(depot, name, 1)[0]);
@@ -505,8 +505,9 @@ fn a_transaction_comes_after_what_it_read_in_another_scope() {
     fleet.update(writer, &[written], b"diverted");
     fleet.sync(mate, writer);
     fleet.sync(reader, mate);
-    assert!(
-        shows(&fleet, reader, read, b"closed") || !shows(&fleet, reader, written, b"diverted"),
-        "it shows before what it read"
-    );
+    assert!(fleet.agree(writer, mate, "a") && fleet.agree(reader, mate, "a"));
+    assert!(shows(&fleet, reader, written, b"diverted"));
+    assert!(!shows(&fleet, reader, read, b"closed"));
+    fleet.sync(reader, depot);
+    assert!(shows(&fleet, reader, read, b"closed"));
 }

@@ -186,7 +186,8 @@ impl Ledger {
         let Some(twins) = self.edits.overlapping.get(&(key, number)) else {
             return false;
         };
-        let is_twins = |given: &Given| (given.0, given.1) == (key, column) && twins.contains(&given.2);
+        let is_twins =
+            |given: &Given| (given.0, given.1) == (key, column) && twins.contains(&given.2);
         self.ended_values().iter().any(is_twins)
     }
 

@@ -13,7 +13,7 @@ use siding_store::{ColumnId, Document, RowKey, Snapshot};
 use super::{NODES, Simulation, run_seeds, seeds};
 use crate::collection::{collect_hastily, delete};
 use crate::fleet::{Fleet, Tuning};
-use crate::ledger::all_rows;
+use crate::ledger::{all_rows, lost_updates};
 use crate::membership::release_given_up_places;
 
 static LOST_DELETES: AtomicUsize = AtomicUsize::new(0);
@@ -139,21 +139,52 @@ fn a_row_that_a_salvaged_node_has_taken_from_a_mate_does_not_come_back_from_the_
     delete(&mut fleet, salvaged, &[first, second]);
     collect_hastily(&fleet, salvaged);
 
-    let folder = fleet.folder(salvaged);
-    fleet.stop(salvaged);
+    lose_spoilt_write(&mut fleet, salvaged);
+
+    fleet.sync(mate, salvaged);
+    assert_eq!(fleet.rows(mate), 1);
+    fleet.sync(mate, depot);
+    assert_eq!([mate, depot].map(|node| fleet.rows(node)), [1, 1]);
+}
+
+/// The salvage has given the update a new dot. Only the salvaged node's record says that the delete saw it, and that node is lost.
+#[test]
+#[should_panic(expected = "a seen update is listed")] // Open bug: SETTLE-2
+fn an_update_that_a_salvage_has_announced_again_is_not_listed_if_its_delete_saw_it() {
+    let (author, salvaged, other) = (0, 1, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "all"]);
+    let [kept, row] = [(); 2].map(|()| fleet.insert(other, "a", 1)[0]);
+    fleet.sync(author, other);
+    fleet.sync(salvaged, other);
+    fleet.restart(salvaged);
+    for (key, value) in [(kept, b"spoilt"), (row, b"mended")] {
+        fleet.update(author, &[key], value);
+        fleet.sync(salvaged, author);
+    }
+    lose_spoilt_write(&mut fleet, salvaged);
+    delete(&mut fleet, salvaged, &[row]);
+    collect_hastily(&fleet, salvaged);
+
+    fleet.sync(other, salvaged);
+    fleet.sync(other, author);
+    let row = fleet.store(other).snapshot().document(row).unwrap();
+    assert!(!row.has_root());
+    let is_listed = lost_updates(&row).any(|it| it.place.writer == it.version.author);
+    assert!(!is_listed, "a seen update is listed");
+}
+
+/// Has a full depot lose the write in its log that has the value `spoilt`, and salvage alone.
+fn lose_spoilt_write(fleet: &mut Fleet, node: usize) {
+    let folder = fleet.folder(node);
+    fleet.stop(node);
     let log = newest(&folder.join("rows"), "log").unwrap();
     let mut bytes = fs::read(&log).unwrap();
     let at = bytes.windows(6).position(|it| it == b"spoilt").unwrap();
     bytes[at] ^= 0x55;
     fs::write(log, bytes).unwrap();
     fs::write(folder.join("CONDEMNED"), "").unwrap();
-    fleet.enrol(salvaged, "all");
-    fleet.store(salvaged).salvage_alone().unwrap();
-    fleet.restart(salvaged);
-    release_given_up_places(fleet.store(salvaged));
-
-    fleet.sync(mate, salvaged);
-    assert_eq!(fleet.rows(mate), 1);
-    fleet.sync(mate, depot);
-    assert_eq!([mate, depot].map(|node| fleet.rows(node)), [1, 1]);
+    fleet.enrol(node, "all");
+    fleet.store(node).salvage_alone().unwrap();
+    fleet.restart(node);
+    release_given_up_places(fleet.store(node));
 }
