@@ -53,6 +53,18 @@ Mates got a chunk at a time, because their link is near, and the depot got a lar
 That would cost it a tenth more bytes and items, and [small merges are dearer](steps.md). We did the opposite: mates get the large steps while the tablet is uploading over a good link. The upload follows what they took before it began.
 
 **Wrong guess: that this was why weak tablets are slower with a hotspot.** The lab makes a tablet weak by stopping it, which lengthens the hotspot's round trip beyond 50 ms. So in its logs mates and depot took the same steps already.
+Four weak tablets with 210,000 rows each took 24.9 µs a row with a hotspot before this page's changes, 22.4 to 24.3 after them, and 20.3 after them without one. **So a hotspot is still dearer there.**
+Its profile showed no cost of the pool, and nothing else that explains the gap. In one run of three a tablet read a second backlog for the depot, though only one copy of each week went up. That was not traced.
+
+## Steps read rows to count them
+
+Before each step, to each peer, a backlog asks [whether most of it has been replaced](steps.md#steps-that-were-mostly-waste). It counted the live items by their fingerprint, which reads up to 255 rows at each end of each lane.
+That was 0.7% of a tablet with three mates, by the profile, and grows with the mates and the lanes. It now counts keys.
+
+## Bytes
+
+None were saved. A whole week took 12.8 bytes a row up the link, and 13.9 with ageing, in one run each. Models do not begin again at each lane. But a period's lane has only some of a writer's transactions,
+and chunks took 10.8 bytes an item against 10.2. We take the other half to be heads, since each step has a signed one for each lane. Both would need a new level of the protocol.
 
 ## What lost
 
