@@ -300,7 +300,20 @@ impl Document {
         self.cells.iter().chain(&self.unproven).chain(&self.rivals)
     }
 
-    /// The same, in the same order.
+    /// Whether `test` holds for any of those. This is several times quicker than asking the iterator.
+    #[inline]
+    pub fn has_cell(&self, test: impl Fn(&Cell) -> bool) -> bool {
+        for cells in [&self.cells, &self.unproven, &self.rivals] {
+            for cell in cells {
+                if test(cell) {
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
+    /// The same as [`Self::all_cells`], in the same order.
     #[inline]
     pub fn into_all_cells(mut self) -> Vec<Cell> {
         self.cells.append(&mut self.unproven);
@@ -817,16 +830,13 @@ impl Document {
     /// The scope and place of each item that `other` lacks, has differently, or alone has. They are in order.
     pub fn places_differing_from(&self, other: &Self) -> SmallVec<[(ScopeId, Dot); 4]> {
         let mut places = SmallVec::<[(ScopeId, Dot); 4]>::new();
-        let mut add = |cell: &Cell| {
-            if places.last() != Some(&(cell.scope, cell.place)) {
-                places.push((cell.scope, cell.place));
-            }
-        };
-        visit_differences(&self.cells, &other.cells, Cell::slot, &mut add);
-        visit_differences(&self.unproven, &other.unproven, Cell::slot, &mut add);
-        visit_differences(&self.rivals, &other.rivals, rivals::order, &mut add);
-        places.sort_unstable();
-        places.dedup();
+        add_differences(&self.cells, &other.cells, Cell::slot, &mut places);
+        add_differences(&self.unproven, &other.unproven, Cell::slot, &mut places);
+        add_differences(&self.rivals, &other.rivals, rivals::order, &mut places);
+        if places.len() > 1 {
+            places.sort_unstable();
+            places.dedup();
+        }
         places
     }
 
@@ -855,7 +865,7 @@ impl Document {
     /// Removes cells, proven or not, and tells whether there were any.
     pub fn retain(&mut self, keep: impl Fn(&Cell) -> bool) -> bool {
         // Each merged row comes here twice, and hardly any loses a cell.
-        if self.all_cells().all(&keep) {
+        if !self.has_cell(|cell| !keep(cell)) {
             return false;
         }
         let (winners, rivals) = (self.cells.len() + self.unproven.len(), self.rivals.len());
@@ -937,13 +947,21 @@ fn join_cell(winners: &mut Vec<Cell>, rivals: &mut Vec<Cell>, mut cell: Cell) ->
     }
 }
 
-/// Gives `visit` each cell that only one of two lists has. Both ascend by `key`.
-fn visit_differences<K: Ord>(
+/// Adds to `places` that of each cell which only one of two lists has. Both ascend by `key`.
+#[inline(always)]
+fn add_differences<K: Ord>(
     mut ours: &[Cell],
     mut theirs: &[Cell],
     key: impl Fn(&Cell) -> K,
-    mut visit: impl FnMut(&Cell),
+    places: &mut SmallVec<[(ScopeId, Dot); 4]>,
 ) {
+    let mut visit = |cell: &Cell| {
+        // An update mostly takes turns between two places.
+        let place = (cell.scope, cell.place);
+        if !places[places.len().saturating_sub(2)..].contains(&place) {
+            places.push(place);
+        }
+    };
     while let ([one, our_rest @ ..], [other, their_rest @ ..]) = (ours, theirs) {
         if one == other {
             (ours, theirs) = (our_rest, their_rest);
@@ -955,7 +973,7 @@ fn visit_differences<K: Ord>(
             theirs = their_rest;
         }
     }
-    for cell in ours.iter().chain(theirs) {
+    for cell in if ours.is_empty() { theirs } else { ours } {
         visit(cell);
     }
 }

@@ -106,13 +106,14 @@ fn put_item<'a>(
     (key, scope, place): (RowKey, ScopeId, Dot),
     cells: impl Iterator<Item = &'a Cell>,
 ) {
-    buffer.push(ITEM_TAG);
-    buffer.extend_from_slice(&scope.0.to_be_bytes());
-    buffer.extend_from_slice(&place.to_number().to_be_bytes());
-    buffer.extend_from_slice(&key.to_bytes());
+    let mut head = [ITEM_TAG; 25 + RowKey::LEN];
+    head[1..9].copy_from_slice(&scope.0.to_be_bytes());
+    head[9..25].copy_from_slice(&place.to_number().to_be_bytes());
+    head[25..].copy_from_slice(&key.to_bytes());
+    buffer.extend_from_slice(&head);
     let mut version = None;
     for cell in cells {
-        let is_new = version.replace(cell.version) != Some(cell.version);
+        let is_new = version.replace(&cell.version) != Some(&cell.version);
         put_varint(
             buffer,
             u64::from(cell.edit.is_some()) << 34
@@ -123,8 +124,8 @@ fn put_item<'a>(
         if is_new {
             put_varint(buffer, cell.version.time.floors[0]);
             put_varint(buffer, cell.version.time.floors[1]);
-            buffer.extend_from_slice(&cell.version.time.micros.to_be_bytes());
-            buffer.extend_from_slice(&cell.version.author.0.to_be_bytes());
+            let rest = [cell.version.time.micros, cell.version.author.0].map(u64::to_be_bytes);
+            buffer.extend_from_slice(rest.as_flattened());
         }
         put_sized(buffer, &cell.value);
         if let Some(edit) = cell.edit {

@@ -106,6 +106,11 @@ pub(crate) trait Sink {
     fn delete(&mut self, key: &[u8]);
 }
 
+/// Of each two numbers for pages of notes, one is for urgent ones. Earlier releases made no such difference.
+pub(crate) fn is_urgent_page(number: u64) -> bool {
+    number % 2 == 1
+}
+
 pub(crate) fn is_additive(key: &[u8]) -> bool {
     matches!(key.first(), Some(&(SUMMARY | TABLE_SIZE))) || key == WRITES_ADDED_UP
 }

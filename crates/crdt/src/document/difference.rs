@@ -9,29 +9,15 @@ use crate::document::{Cell, Document};
 use crate::ids::ScopeId;
 use crate::stamp::Dot;
 
-/// A cell, after twice the number of its item, plus one on the new side.
-type Numbered<'a> = (usize, &'a Cell);
+/// With no more items than this, the row is simply searched for each.
+const SEARCHED_ITEMS_MAX: usize = 4;
 
 pub struct Difference<'a> {
     places: SmallVec<[(ScopeId, Dot); 4]>,
-    /// In the order of their numbers, and then in the document's.
-    cells: SmallVec<[Numbered<'a>; 32]>,
-}
-
-/// One item's cells on one side, in the order of [`Document::cells_at`].
-#[derive(Clone, Copy)]
-pub struct ItemCells<'a>(&'a [Numbered<'a>]);
-
-impl<'a> ItemCells<'a> {
-    #[inline]
-    pub fn is_empty(self) -> bool {
-        self.0.is_empty()
-    }
-
-    #[inline]
-    pub fn iter(self) -> impl Iterator<Item = &'a Cell> + Clone {
-        self.0.iter().map(|(_, cell)| *cell)
-    }
+    /// For each place, its old cells and then its new ones, in the order of [`Document::cells_at`].
+    cells: SmallVec<[&'a Cell; 32]>,
+    /// Where each of those parts ends.
+    ends: SmallVec<[usize; 2 * SEARCHED_ITEMS_MAX]>,
 }
 
 impl<'a> Difference<'a> {
@@ -40,26 +26,55 @@ impl<'a> Difference<'a> {
         let mut difference = Self {
             places: old.places_differing_from(new),
             cells: SmallVec::new(),
+            ends: SmallVec::new(),
         };
-        for (side, row) in [old, new].into_iter().enumerate() {
-            for cells in [&row.cells, &row.unproven, &row.rivals] {
-                difference.gather(side, cells);
-            }
-        }
-        if difference.places.len() > 1 {
-            difference.cells.sort_by_key(|(number, _)| *number);
+        if difference.places.len() <= SEARCHED_ITEMS_MAX {
+            difference.search([old, new]);
+        } else {
+            difference.gather([old, new]);
         }
         difference
     }
 
     #[inline]
-    fn gather(&mut self, side: usize, cells: &'a [Cell]) {
-        let place = |cell: &Cell| (cell.scope, cell.place);
-        for neighbours in cells.chunk_by(|one, next| place(one) == place(next)) {
-            if let Ok(item) = self.places.binary_search(&place(&neighbours[0])) {
-                let numbered = neighbours.iter().map(|cell| (2 * item + side, cell));
-                self.cells.extend(numbered);
+    fn search(&mut self, rows: [&'a Document; 2]) {
+        for &(scope, place) in &self.places {
+            for row in rows {
+                for cells in [&row.cells, &row.unproven, &row.rivals] {
+                    for cell in cells {
+                        if cell.place == place && cell.scope == scope {
+                            self.cells.push(cell);
+                        }
+                    }
+                }
+                self.ends.push(self.cells.len());
             }
+        }
+    }
+
+    /// It counts the cells of each part, and then deals them out.
+    fn gather(&mut self, rows: [&'a Document; 2]) {
+        let mut found = SmallVec::<[(usize, &Cell); 64]>::new();
+        self.ends.resize(2 * self.places.len(), 0);
+        for (side, row) in rows.into_iter().enumerate() {
+            for cells in [&row.cells, &row.unproven, &row.rivals] {
+                for cell in cells {
+                    if let Ok(item) = self.places.binary_search(&(cell.scope, cell.place)) {
+                        found.push((2 * item + side, cell));
+                        self.ends[2 * item + side] += 1;
+                    }
+                }
+            }
+        }
+        // Each end starts at the beginning of its part, and moves on with each cell that is dealt.
+        let mut start = 0;
+        for end in &mut self.ends {
+            start += std::mem::replace(end, start);
+        }
+        self.cells.extend(found.iter().map(|(_, cell)| *cell));
+        for (part, cell) in found {
+            self.cells[self.ends[part]] = cell;
+            self.ends[part] += 1;
         }
     }
 
@@ -71,16 +86,12 @@ impl<'a> Difference<'a> {
 
     /// Each of those places, with its old cells and its new ones.
     #[inline]
-    pub fn items(&self) -> impl Iterator<Item = ((ScopeId, Dot), [ItemCells<'_>; 2])> {
-        let mut rest = &self.cells[..];
-        self.places.iter().enumerate().map(move |(item, place)| {
-            let mut take = |number| {
-                let count = rest.iter().take_while(|it| it.0 == number).count();
-                let cells;
-                (cells, rest) = rest.split_at(count);
-                ItemCells(cells)
-            };
-            (*place, [take(2 * item), take(2 * item + 1)])
+    pub fn items(&self) -> impl Iterator<Item = ((ScopeId, Dot), [&[&'a Cell]; 2])> {
+        let (cells, mut start) = (&self.cells[..], 0);
+        let items = self.places.iter().zip(self.ends.as_chunks().0);
+        items.map(move |(place, &[middle, end])| {
+            let start = std::mem::replace(&mut start, end);
+            (*place, [&cells[start..middle], &cells[middle..end]])
         })
     }
 }
@@ -105,8 +116,8 @@ mod tests {
                 let places = old.places_differing_from(new);
                 prop_assert!(difference.items().map(|(place, _)| place).eq(places));
                 for ((scope, place), [before, after]) in difference.items() {
-                    prop_assert!(before.iter().eq(old.cells_at(scope, place)));
-                    prop_assert!(after.iter().eq(new.cells_at(scope, place)));
+                    prop_assert!(before.iter().copied().eq(old.cells_at(scope, place)));
+                    prop_assert!(after.iter().copied().eq(new.cells_at(scope, place)));
                 }
             }
         }

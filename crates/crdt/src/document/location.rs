@@ -38,6 +38,7 @@ impl Location {
         self.encode_ranked(&[])
     }
 
+    #[inline]
     pub fn decode(value: &[u8]) -> Option<Self> {
         let (rest, scope) = value.split_last_chunk()?;
         let parent = if rest.is_empty() {

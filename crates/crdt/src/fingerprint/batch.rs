@@ -61,6 +61,9 @@ impl<L: Copy> ItemBatch<L> {
     pub fn take(&mut self) -> Vec<(L, Fingerprint)> {
         let mut hashed = Vec::with_capacity(self.items.len());
         let mut groups: [Vec<(L, &[u8])>; 5] = Default::default();
+        // Nearly all items are of two or three blocks.
+        groups[1].reserve(self.items.len());
+        groups[2].reserve(self.items.len());
         for (label, range) in self.items.drain(..) {
             let bytes = &self.bytes[range];
             let leading_blocks = (bytes.len() - 1) / BLOCK_LEN;

@@ -63,7 +63,7 @@ impl Keeper {
             return;
         }
         for ((scope, dot), [before, after]) in difference.items() {
-            let (lane, after) = ((scope, dot.writer), after.iter());
+            let lane = (scope, dot.writer);
             if before.is_empty() {
                 let excess = value_bytes(key, after).saturating_sub(ORDINARY_BYTES);
                 if excess >= BULK_BYTES {
@@ -72,10 +72,8 @@ impl Keeper {
             } else if self.bases.get(&lane).is_some_and(|it| *it < dot.position) {
                 // A node that joins later has no right to what the row had in the global scope.
                 kept.is_short |= gains_successor(key, old, new);
-                let gone = before
-                    .iter()
-                    .filter(|cell| after.clone().all(|other| other != *cell));
-                let gone = Vec::from_iter(gone.cloned());
+                let gone = before.iter().filter(|cell| !after.contains(cell));
+                let gone = Vec::from_iter(gone.copied().cloned());
                 self.write(key, (lane, dot.position), gone, kept, sink);
             }
         }
@@ -100,10 +98,12 @@ impl Keeper {
         if cells.iter().any(|cell| ordinary_bytes(row, cell).is_some()) {
             sink.put(&key(VALUE), &[]);
         }
-        let mut value = row.to_bytes().to_vec();
+        let mut value = Vec::with_capacity(ORDINARY_BYTES as usize);
+        value.extend_from_slice(&row.to_bytes());
         Document::from_cells(cells).encode(&mut value);
-        sink.put(&key(KEPT), &value);
-        kept.bytes += (key(KEPT).len() + value.len()) as u64;
+        let key = key(KEPT);
+        sink.put(&key, &value);
+        kept.bytes += (key.len() + value.len()) as u64;
     }
 }
 
@@ -118,7 +118,7 @@ fn ordinary_bytes(row: RowKey, cell: &Cell) -> Option<u64> {
     (!is_attachment).then_some(id.length.into())
 }
 
-fn value_bytes<'a>(row: RowKey, cells: impl Iterator<Item = &'a Cell>) -> u64 {
+fn value_bytes(row: RowKey, cells: &[&Cell]) -> u64 {
     let bytes = |cell| ordinary_bytes(row, cell).unwrap_or(cell.value.len() as u64);
-    cells.map(bytes).sum()
+    cells.iter().copied().map(bytes).sum()
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use siding_crdt::{BlobId, Document, RowId, RowKey};
+use siding_crdt::{BlobId, BlobRef, Cell, Document, RowId, RowKey};
 use siding_disk::{Error, Result};
 use smallvec::SmallVec;
 
@@ -29,6 +29,10 @@ fn references(key: RowKey, document: &Document) -> SmallVec<[(BlobId, bool); 1]>
 
 /// Writes how the index of references changes when the row goes from `old` to `new`.
 pub(crate) fn derive_references(key: RowKey, old: &Document, new: &Document, sink: &mut impl Sink) {
+    let is_reference = |cell: &Cell| BlobRef::decode(&cell.value).is_some();
+    if !old.has_cell(is_reference) && !new.has_cell(is_reference) {
+        return;
+    }
     let (old, new) = (references(key, old), references(key, new));
     for (id, _) in &old {
         if new.iter().all(|(kept, _)| kept != id) {

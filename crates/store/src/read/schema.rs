@@ -226,7 +226,14 @@ pub struct Referrer {
 pub struct Derived<'a> {
     pub(crate) sink: &'a mut dyn Sink,
     pub(crate) key: &'a mut Vec<u8>,
-    pub(crate) notes: Option<&'a mut Vec<u8>>,
+    pub(crate) notes: Option<&'a mut Notes>,
+}
+
+/// Those that are in no page yet.
+#[derive(Default)]
+pub(crate) struct Notes {
+    pub(crate) routine: Vec<u8>,
+    pub(crate) urgent: Vec<u8>,
 }
 
 impl Derived<'_> {
@@ -250,7 +257,14 @@ impl Derived<'_> {
     /// visible with the change, and stay until they are cleared. A row can be noted more often than it changed.
     pub fn note(&mut self, note: &[u8]) {
         if let Some(notes) = &mut self.notes {
-            put_sized(notes, note);
+            put_sized(&mut notes.routine, note);
+        }
+    }
+
+    /// The same for one that can be [found](Snapshot::urgent_notes) without reading the others, which are far more.
+    pub fn note_urgently(&mut self, note: &[u8]) {
+        if let Some(notes) = &mut self.notes {
+            put_sized(&mut notes.urgent, note);
         }
     }
 }

@@ -7,7 +7,7 @@ use siding_crdt::bytes::Reader;
 use siding_crdt::{Document, RowKey};
 
 use crate::keys::Sink;
-use crate::read::schema::{Derived, Schema};
+use crate::read::schema::{Derived, Notes, Schema};
 use crate::sort::run::{put_entry, read_entry};
 
 pub(crate) type Derivations = BTreeMap<RowKey, Derivation>;
@@ -17,7 +17,7 @@ pub(crate) struct Derivation {
     pub(super) old: Document,
     new: Document,
     entries: Entries,
-    notes: Vec<u8>,
+    notes: Notes,
     pub(super) took: Duration,
 }
 
@@ -43,7 +43,7 @@ impl Derivation {
         new: Document,
         buffer: &mut Vec<u8>,
     ) -> Self {
-        let (mut entries, mut notes) = (Entries::default(), Vec::new());
+        let (mut entries, mut notes) = (Entries::default(), Notes::default());
         let mut out = Derived {
             sink: &mut entries,
             key: buffer,
@@ -66,7 +66,7 @@ impl Derivation {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.entries.0.len() + self.notes.len()
+        self.entries.0.len() + self.notes.routine.len() + self.notes.urgent.len()
     }
 
     /// Does to `out` what the schema did.
@@ -79,7 +79,8 @@ impl Derivation {
             }
         }
         if let Some(notes) = &mut out.notes {
-            notes.extend_from_slice(&self.notes);
+            notes.routine.extend_from_slice(&self.notes.routine);
+            notes.urgent.extend_from_slice(&self.notes.urgent);
         }
     }
 }

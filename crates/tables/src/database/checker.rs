@@ -335,7 +335,7 @@ impl Work {
         let stored = self.store.snapshot();
         let is_urgent = StoredSchema::has_noted_unsettled(&**stored.schema(), began);
         if is_urgent && self.is_ready() {
-            let mut pages = stored.notes_from(first_note);
+            let mut pages = stored.urgent_notes(first_note..self.store.next_note_number());
             let mut batches =
                 std::iter::from_fn(|| verify::next_batch(&stored, &mut pages).transpose());
             self.report(batches.try_for_each(|pages| {
@@ -494,9 +494,12 @@ impl Work {
     fn clear_notes(&self) -> Result<()> {
         let end = self.store.next_note_number();
         self.rescue_collected_rows()?;
+        // To pass a page that has been cleared, RocksDB reads it. So each batch starts after the last.
+        let mut start = 0;
         // A new snapshot for each batch, so that a long backlog does not keep old data on disk.
         while let snapshot = self.snapshot()
-            && let Some(pages) = verify::next_batch(&snapshot.stored, &mut snapshot.stored.notes())?
+            && let Some(pages) =
+                verify::next_batch(&snapshot.stored, &mut snapshot.stored.notes_from(start))?
             && pages[0].number < end
         {
             self.claim_own_writes(&pages)?;
@@ -504,6 +507,7 @@ impl Work {
             super::carrying::carry_noted(&self.store, &self.snapshot(), &pages)?;
             tidying::archive_noted(&self.store, &pages)?;
             self.check(&snapshot, &pages)?;
+            start = pages[pages.len() - 1].number + 1;
         }
         Ok(())
     }

@@ -109,7 +109,7 @@ impl Signs {
         };
         let mut note = [&[tag][..], &key.to_bytes()].concat();
         old.encode(&mut note);
-        out.note(&note);
+        out.note_urgently(&note);
         self.replaced_at.lock().insert(key.table, Instant::now());
         true
     }

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use crate::schema::catalog::identity::{COLUMN_CELLS, WITNESS_CELLS};
 use crate::schema::catalog::{Catalog, Expression, Oid, Table};
+use crate::schema::checks::RowCheck;
 use crate::schema::large::ByteUse;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{LazyRow, RowBuffers, cell_for_overwritten, evaluate};
@@ -55,7 +56,8 @@ pub(crate) enum Loss {
 }
 
 /// An erased cell has no bytes at all.
-fn is_null(bytes: &[u8]) -> bool {
+#[inline]
+pub(super) fn is_null(bytes: &[u8]) -> bool {
     bytes.is_empty() || cell::is_null(cell::split_conversion(bytes).1)
 }
 
@@ -91,6 +93,19 @@ pub(crate) fn listed_cells(catalog: &Catalog, key: RowKey, document: &Document) 
         }
     }
     listed
+}
+
+/// Whether all that [`in_row`] finds in a row of `table` follows from the row's values, and from whether it is local. It is
+/// then a NULL, a broken check or a bad attachment.
+pub(super) fn follow_from_values(table: &Table) -> bool {
+    let layout = &table.layout;
+    !layout.computes_columns
+        && layout.checks.iter().all(RowCheck::is_timeless)
+        && layout.sums.is_empty()
+        && layout.retired.is_empty()
+        && layout.choices.is_empty()
+        && layout.witnesses.is_empty()
+        && layout.dropped_inputs.is_empty()
 }
 
 pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
@@ -147,8 +162,7 @@ pub(crate) fn in_row_except(
         }
     }
     for (place, check) in table.layout.checks.iter().enumerate() {
-        let is_timeless = check.since.is_none() && check.created_at.is_none();
-        if is_timeless && is_skipped(&check.inputs) {
+        if check.is_timeless() && is_skipped(&check.inputs) {
             continue;
         }
         if check.is_broken_by(row.with(&check.inputs), document) {
@@ -163,7 +177,8 @@ pub(crate) fn in_row_except(
             flaws.push(Flaw::Retired(retired.cell));
         }
     }
-    for cell in document.cells() {
+    let has_witness_cells = document.may_reach_column(ColumnId(WITNESS_CELLS.start));
+    for cell in document.cells().iter().take_while(|_| has_witness_cells) {
         if WITNESS_CELLS.contains(&cell.column.0)
             && table
                 .layout

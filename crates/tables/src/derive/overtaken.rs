@@ -45,7 +45,7 @@ impl OvertakenTables {
     ) -> bool {
         let is_unsettled = may_end_entries(key, old.1, new.1);
         if is_unsettled {
-            out.note(Note::Unsettled(key).encode(&mut Vec::new()));
+            out.note_urgently(Note::Unsettled(key).encode(&mut Vec::new()));
         }
         let scope = || old.1.scope().or(new.1.scope());
         if new.1.is_visible() || scope() != Some(ScopeId::GLOBAL) || !may_have_moved(new.1) {
@@ -63,7 +63,7 @@ impl OvertakenTables {
         if let Some(row) = &late {
             let mut note = [&[OVERTAKEN][..], &key.to_bytes()].concat();
             row.encode(&mut note);
-            out.note(&note);
+            out.note_urgently(&note);
         }
         is_unsettled || late.is_some()
     }

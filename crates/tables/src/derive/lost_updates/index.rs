@@ -29,7 +29,13 @@ pub(crate) struct Summary {
 impl Summary {
     #[inline]
     fn of(key: RowKey, (catalog, document): (&Catalog, &Document)) -> Option<Self> {
-        if document.rivals().is_empty() && !document.cells().iter().any(Cell::is_tally) {
+        let rivals = document.rivals();
+        let has_few_marks_alone = rivals.len() < tidying::CLUTTER_MIN
+            && !document.has_fragments()
+            && rivals.iter().all(Cell::is_mark);
+        if (rivals.is_empty() || has_few_marks_alone)
+            && !document.cells().iter().any(Cell::is_tally)
+        {
             return None;
         }
         let columns = Columns::new(catalog, key.table.0);

@@ -43,7 +43,7 @@ const STAGGER_MICROS: u64 = 6 * HOUR_MICROS;
 /// So do its stubs, if it has more of those.
 const ENTRIES_MAX: usize = 1000;
 /// Dropping marks costs every node a write of the row, so it waits for this many marks and repeats.
-const CLUTTER_MIN: usize = 16;
+pub(super) const CLUTTER_MIN: usize = 16;
 
 const ROWS_AT_ONCE: usize = 2000;
 /// A pass reads the whole index, and that must take only a small part of a core.
