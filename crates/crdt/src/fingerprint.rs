@@ -114,13 +114,17 @@ fn put_item<'a>(
     let mut version = None;
     for cell in cells {
         let is_new = version.replace(&cell.version) != Some(&cell.version);
-        put_varint(
-            buffer,
-            u64::from(cell.edit.is_some()) << 34
-                | u64::from(cell.column.0) << 2
-                | u64::from(is_new) << 1
-                | u64::from(cell.erased),
-        );
+        let tag = u64::from(cell.edit.is_some()) << 34
+            | u64::from(cell.column.0) << 2
+            | u64::from(is_new) << 1
+            | u64::from(cell.erased);
+        // Columns' ids are hashes, so most tags take five bytes.
+        if tag >= 1 << 28 {
+            let [a, b, c, d] = [0, 7, 14, 21].map(|shift| (tag >> shift) as u8 | 0x80);
+            buffer.extend_from_slice(&[a, b, c, d, (tag >> 28) as u8]);
+        } else {
+            put_varint(buffer, tag);
+        }
         if is_new {
             put_varint(buffer, cell.version.time.floors[0]);
             put_varint(buffer, cell.version.time.floors[1]);

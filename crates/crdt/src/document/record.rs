@@ -396,7 +396,7 @@ fn decode_document(bytes: &[u8]) -> Option<Document> {
         let is_proven = table.0.first()? & IS_UNPROVEN == 0;
         stamps.push((decode_stamp(&mut table)?, is_proven));
     }
-    let mut proven = Vec::with_capacity((reader.0.len() / 8).min(24));
+    let mut proven = Vec::with_capacity((reader.0.len() / 8).min(64));
     let mut unproven = Vec::new();
     while !reader.is_empty() {
         let raw = RawCell::read(&mut reader)?;

@@ -72,9 +72,7 @@ impl Keeper {
             } else if self.bases.get(&lane).is_some_and(|it| *it < dot.position) {
                 // A node that joins later has no right to what the row had in the global scope.
                 kept.is_short |= gains_successor(key, old, new);
-                let gone = before.iter().filter(|cell| !after.contains(cell));
-                let gone = Vec::from_iter(gone.copied().cloned());
-                self.write(key, (lane, dot.position), gone, kept, sink);
+                self.write(key, (lane, dot.position), gone(before, after), kept, sink);
             }
         }
     }
@@ -105,6 +103,20 @@ impl Keeper {
         sink.put(&key, &value);
         kept.bytes += (key.len() + value.len()) as u64;
     }
+}
+
+/// The cells that an item has `before` and lacks `after`.
+fn gone(before: &[&Cell], after: &[&Cell]) -> Vec<Cell> {
+    let (mut gone, mut rest) = (Vec::new(), after);
+    for cell in before {
+        // Those that stay keep their order, unless one becomes a rival.
+        if rest.first() == Some(cell) {
+            rest = &rest[1..];
+        } else if !after.contains(cell) {
+            gone.push(Cell::clone(cell));
+        }
+    }
+    gone
 }
 
 /// Whether the row leaves the global scope as it goes from `old` to `new`.

@@ -168,6 +168,29 @@ fn a_local_commit_leaves_notes_only_if_a_merge_raced_with_it() {
 }
 
 #[test]
+fn the_urgent_notes_of_a_merge_are_found_without_the_others() {
+    let (mut node, peer) = (Node::depot(), Node::depot());
+    for rows in [5, 5000, 5, 5000] {
+        let keys = peer.insert(Location::GLOBAL, rows);
+        peer.delete(&keys[..3]);
+        let first = node.store.next_note_number();
+        node.pull(&peer);
+        let (snapshot, end) = (node.store.snapshot(), node.store.next_note_number());
+        let mut urgent = Vec::new();
+        for page in snapshot.urgent_notes(first..end) {
+            urgent.extend(page.unwrap().notes().filter_map(RowKey::from_bytes));
+        }
+        urgent.sort();
+        assert_eq!(urgent, keys[..3]);
+        let all = snapshot.notes_from(first).map(|it| it.unwrap().notes().count());
+        assert_eq!(all.sum::<usize>(), keys.len());
+        drop(snapshot);
+        // The numbers then go on from the last page, which may be of either kind.
+        node = node.restart();
+    }
+}
+
+#[test]
 fn the_check_finds_a_missing_index_and_mending_builds_it() {
     let folder = tempfile::tempdir().unwrap();
     let unindexed = Node {

@@ -61,7 +61,11 @@ impl Schema for Indexed {
                 entry(new).inspect(|entry| out.put(entry, &[]));
             }
         }
-        out.note(&key.to_bytes());
+        if new.is_deleted() {
+            out.note_urgently(&key.to_bytes());
+        } else {
+            out.note(&key.to_bytes());
+        }
     }
 
     fn evolve(&self, changed: &[(RowKey, Document)]) -> Option<Arc<dyn Schema>> {

@@ -5,8 +5,7 @@ use siding_values::{NoSession, Value, cell};
 use smallvec::SmallVec;
 
 use crate::schema::catalog::identity::{COLUMN_CELLS, WITNESS_CELLS};
-use crate::schema::catalog::{Catalog, Expression, Oid, Table};
-use crate::schema::checks::RowCheck;
+use crate::schema::catalog::{Catalog, Column, Expression, Oid, Table};
 use crate::schema::large::ByteUse;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{LazyRow, RowBuffers, cell_for_overwritten, evaluate};
@@ -95,17 +94,22 @@ pub(crate) fn listed_cells(catalog: &Catalog, key: RowKey, document: &Document) 
     listed
 }
 
-/// Whether all that [`in_row`] finds in a row of `table` follows from the row's values, and from whether it is local. It is
-/// then a NULL, a broken check or a bad attachment.
-pub(super) fn follow_from_values(table: &Table) -> bool {
-    let layout = &table.layout;
-    !layout.computes_columns
-        && layout.checks.iter().all(RowCheck::is_timeless)
-        && layout.sums.is_empty()
-        && layout.retired.is_empty()
-        && layout.choices.is_empty()
-        && layout.witnesses.is_empty()
-        && layout.dropped_inputs.is_empty()
+/// For each column, whether a write of it can change what [`in_row`] finds, although both values are neither NULL nor
+/// large. A write of a cell that is no column's always can.
+pub(super) fn watched_columns(table: &Table) -> Vec<bool> {
+    let (layout, columns) = (&table.layout, &table.columns);
+    let is_converted = |it: &Column| it.storage.retyped || it.storage.fill.is_some();
+    // A fence can rest on any column, and any write ends a row's exemption from a check.
+    let watches_all = !layout.sums.is_empty()
+        || columns.iter().any(is_converted)
+        || layout.checks.iter().any(|check| check.since.is_some());
+    let mut positions = Vec::from_iter(layout.choices.iter().map(|choice| choice.position));
+    positions.extend(layout.checks.iter().flat_map(|check| &check.inputs));
+    for generated in columns.iter().filter_map(|it| it.generated.as_ref()) {
+        positions.extend(generated.bound.columns());
+    }
+    let is_watched = |position| watches_all || positions.contains(&position);
+    (0..columns.len()).map(is_watched).collect()
 }
 
 pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
@@ -162,7 +166,8 @@ pub(crate) fn in_row_except(
         }
     }
     for (place, check) in table.layout.checks.iter().enumerate() {
-        if check.is_timeless() && is_skipped(&check.inputs) {
+        let is_timeless = check.since.is_none() && check.created_at.is_none();
+        if is_timeless && is_skipped(&check.inputs) {
             continue;
         }
         if check.is_broken_by(row.with(&check.inputs), document) {

@@ -35,9 +35,8 @@ pub(super) struct Plan {
     pub keys: Vec<KeyPlan>,
     /// The positions of the columns that are made of other cells than their own: generated ones and sums.
     composed: Vec<usize>,
-    /// For each column, whether a check reads it. `None` if a row can have other flaws than a NULL, a broken check that
-    /// depends on values alone, and a bad attachment.
-    is_checked: Option<Vec<bool>>,
+    /// See [`flaws::watched_columns`].
+    is_watched: Vec<bool>,
 }
 
 pub(super) struct IndexPlan {
@@ -53,8 +52,8 @@ pub(super) struct KeyPlan {
     parent: Arc<Table>,
     index: Arc<Index>,
     pub decides_scope: bool,
-    /// Whether it is enforced, and its children [name their parents](Link::needs_notes).
-    pub needs_notes: bool,
+    /// If it is enforced and its children [name their parents](Link::needs_notes), the cell in which they do.
+    pub parent_cell: Option<ColumnId>,
 }
 
 impl KeyPlan {
@@ -66,7 +65,7 @@ impl KeyPlan {
             parent: Arc::clone(link.parent),
             index: Arc::clone(link.parent.index(link.index.oid)?),
             decides_scope: link.decides_scope(),
-            needs_notes: link.is_enforced() && link.needs_notes(),
+            parent_cell: (link.is_enforced() && link.needs_notes()).then(|| link.parent_cell()),
         })
     }
 
@@ -100,15 +99,12 @@ impl Plan {
             let column = &table.columns[*position];
             column.generated.is_some() || column.has_been_sum()
         };
-        let checks = &table.layout.checks;
-        let is_checked = |position| checks.iter().any(|it| it.inputs.contains(&position));
         Self {
             table: Arc::clone(table),
             indexes: indexes.collect(),
             keys: keys.filter_map(key_plan).collect(),
-            composed: positions.clone().filter(is_composed).collect(),
-            is_checked: flaws::follow_from_values(table)
-                .then(|| positions.map(is_checked).collect()),
+            composed: positions.filter(is_composed).collect(),
+            is_watched: flaws::watched_columns(table),
         }
     }
 
@@ -124,20 +120,23 @@ impl Plan {
             changed.may_change_flaws = true;
             return;
         }
-        changed.may_change_flaws = self.is_checked.is_none() || old.is_local() != new.is_local();
-        visit_changed_values(old.cells(), new.cells(), |column, values| {
+        // A sum is made of rivals too.
+        changed.may_change_flaws = !self.table.layout.sums.is_empty();
+        visit_writes(old.cells(), new.cells(), |column, [before, after]| {
             let Ok(index) = cells.binary_search_by_key(&column, |it| it.0) else {
                 changed.may_change_flaws = true;
                 return;
             };
             let position = cells[index].1;
-            changed.positions.push(position);
-            let is_ordinary = |value: Option<&[u8]>| {
-                value.is_some_and(|it| !flaws::is_null(it) && BlobRef::decode(it).is_none())
+            if before.map(|it| &it.value) != after.map(|it| &it.value) {
+                changed.positions.push(position);
+            }
+            let is_ordinary = |cell: Option<&Cell>| {
+                cell.is_some_and(|it| !flaws::is_null(&it.value) && BlobRef::decode(&it.value).is_none())
             };
-            changed.may_change_flaws |= self.is_checked.as_ref().is_none_or(|it| it[position])
-                || !values.into_iter().all(is_ordinary);
+            changed.may_change_flaws |= self.is_watched[position] || !is_ordinary(before) || !is_ordinary(after);
         });
+        changed.may_change_flaws |= old.is_local() != new.is_local();
     }
 }
 
@@ -157,29 +156,28 @@ impl ChangedColumns {
     }
 }
 
-/// Calls `visit` with each column that has another value in `new` than in `old`, and with the two. Each is one fragment.
+/// Calls `visit` with each column that has another write in `new` than in `old`, and with the two. Each is one fragment.
 #[inline]
-fn visit_changed_values(
+fn visit_writes(
     mut old: &[Cell],
     mut new: &[Cell],
-    mut visit: impl FnMut(ColumnId, [Option<&[u8]>; 2]),
+    mut visit: impl FnMut(ColumnId, [Option<&Cell>; 2]),
 ) {
     loop {
-        let column = match (old.first(), new.first()) {
-            (Some(one), Some(other)) => one.column.min(other.column),
-            (Some(only), None) | (None, Some(only)) => only.column,
-            (None, None) => return,
+        let (column, cells) = match (old.first(), new.first()) {
+            (Some(one), Some(other)) if one.column == other.column => {
+                (old, new) = (&old[1..], &new[1..]);
+                if (one.version, one.erased, &one.value) == (other.version, other.erased, &other.value) {
+                    continue;
+                }
+                (one.column, [Some(one), Some(other)])
+            }
+            (Some(gone), next) if next.is_none_or(|it| gone.column < it.column) => {
+                (gone.column, [old.split_off_first(), None])
+            }
+            (_, Some(come)) => (come.column, [None, new.split_off_first()]),
+            (_, None) => return,
         };
-        let values = [take_value(&mut old, column), take_value(&mut new, column)];
-        if values[0] != values[1] {
-            visit(column, values);
-        }
+        visit(column, cells);
     }
-}
-
-#[inline]
-fn take_value<'a>(cells: &mut &'a [Cell], column: ColumnId) -> Option<&'a [u8]> {
-    let (first, rest) = cells.split_first().filter(|it| it.0.column == column)?;
-    *cells = rest;
-    Some(&first.value)
 }

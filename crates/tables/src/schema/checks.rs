@@ -83,11 +83,6 @@ impl RowCheck {
         }
     }
 
-    /// Whether it is of no account when a row was written.
-    pub fn is_timeless(&self) -> bool {
-        self.since.is_none() && self.created_at.is_none()
-    }
-
     /// The cell that is to keep a writer's unusual settings, and its bytes, unless these values meet the check without them.
     pub fn cell_for_settings(
         &self,

@@ -7,6 +7,7 @@
 
 use siding_store::{Cell, ColumnId, Document, RowId};
 use siding_values::Result;
+use smallvec::SmallVec;
 use siding_values::cell::hash_of_key;
 
 use super::catalog::identity::{WITNESS_CELLS, hash_within};
@@ -65,8 +66,12 @@ impl Link<'_> {
 
     /// Whether the child has a key, and should name its parent but does not. The key is left in `key`.
     pub(crate) fn lacks_note(&self, child: &mut LazyRow, key: &mut Vec<u8>) -> bool {
-        self.needs_notes()
-            && matches!(self.noted_parent(child.document), Ok(None))
+        self.needs_notes() && self.lacks_note_in(self.parent_cell(), child, key)
+    }
+
+    /// The same for a link that needs notes, given its [`Self::parent_cell`].
+    pub(crate) fn lacks_note_in(&self, cell: ColumnId, child: &mut LazyRow, key: &mut Vec<u8>) -> bool {
+        matches!(self.read_note(cell, child.document), Ok(None | Some(IN_DOUBT | YET_TO_COME)))
             && self.parent_key(child.with(&self.key.columns), key) == Reference::Key
     }
 
@@ -81,14 +86,13 @@ impl Link<'_> {
     }
 
     fn hash_of_key(&self, child: &impl CellSource) -> Result<[u8; 4]> {
-        let mut cells = Vec::new();
+        let mut cells = SmallVec::<[_; 2]>::new();
         for position in &self.key.columns {
             let cell = child.cell_value(self.child.columns[*position].storage.cell)?;
-            cells.push(cell.unwrap_or_default().to_vec());
+            cells.push(cell.unwrap_or_default());
         }
-        Ok(hash_of_key(&Vec::from_iter(
-            cells.iter().map(Vec::as_slice),
-        )))
+        let cells = SmallVec::<[&[u8]; 2]>::from_iter(cells.iter().map(|it| &it[..]));
+        Ok(hash_of_key(&cells))
     }
 
     /// What [`Self::parent_cell`] holds to name `parent`.
@@ -138,7 +142,11 @@ impl Link<'_> {
 
     /// The same as [`Self::noted_parent`], or [`IN_DOUBT`] or [`YET_TO_COME`].
     pub(crate) fn note_in(&self, child: &impl CellSource) -> Result<Option<RowId>> {
-        let bytes = child.cell_value(self.parent_cell())?.unwrap_or_default();
+        self.read_note(self.parent_cell(), child)
+    }
+
+    fn read_note(&self, cell: ColumnId, child: &impl CellSource) -> Result<Option<RowId>> {
+        let bytes = child.cell_value(cell)?.unwrap_or_default();
         match bytes.split_first_chunk() {
             Some((row, rest)) if rest.starts_with(&self.hash_of_key(child)?) => {
                 Ok(Some(RowId(u128::from_be_bytes(*row))))
