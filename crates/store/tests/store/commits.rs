@@ -172,7 +172,7 @@ fn the_urgent_notes_of_a_merge_are_found_without_the_others() {
     let (mut node, peer) = (Node::depot(), Node::depot());
     for rows in [5, 5000, 5, 5000] {
         let keys = peer.insert(Location::GLOBAL, rows);
-        peer.delete(&keys[..3]);
+        keys[..3].iter().for_each(|key| peer.delete(*key));
         let first = node.store.next_note_number();
         node.pull(&peer);
         let (snapshot, end) = (node.store.snapshot(), node.store.next_note_number());
@@ -182,7 +182,9 @@ fn the_urgent_notes_of_a_merge_are_found_without_the_others() {
         }
         urgent.sort();
         assert_eq!(urgent, keys[..3]);
-        let all = snapshot.notes_from(first).map(|it| it.unwrap().notes().count());
+        let all = snapshot
+            .notes_from(first)
+            .map(|it| it.unwrap().notes().count());
         assert_eq!(all.sum::<usize>(), keys.len());
         drop(snapshot);
         // The numbers then go on from the last page, which may be of either kind.

@@ -132,9 +132,12 @@ impl Plan {
                 changed.positions.push(position);
             }
             let is_ordinary = |cell: Option<&Cell>| {
-                cell.is_some_and(|it| !flaws::is_null(&it.value) && BlobRef::decode(&it.value).is_none())
+                cell.is_some_and(|it| {
+                    !flaws::is_null(&it.value) && BlobRef::decode(&it.value).is_none()
+                })
             };
-            changed.may_change_flaws |= self.is_watched[position] || !is_ordinary(before) || !is_ordinary(after);
+            changed.may_change_flaws |=
+                self.is_watched[position] || !is_ordinary(before) || !is_ordinary(after);
         });
         changed.may_change_flaws |= old.is_local() != new.is_local();
     }
@@ -167,7 +170,9 @@ fn visit_writes(
         let (column, cells) = match (old.first(), new.first()) {
             (Some(one), Some(other)) if one.column == other.column => {
                 (old, new) = (&old[1..], &new[1..]);
-                if (one.version, one.erased, &one.value) == (other.version, other.erased, &other.value) {
+                if (one.version, one.erased, &one.value)
+                    == (other.version, other.erased, &other.value)
+                {
                     continue;
                 }
                 (one.column, [Some(one), Some(other)])

@@ -7,8 +7,8 @@
 
 use siding_store::{Cell, ColumnId, Document, RowId};
 use siding_values::Result;
-use smallvec::SmallVec;
 use siding_values::cell::hash_of_key;
+use smallvec::SmallVec;
 
 use super::catalog::identity::{WITNESS_CELLS, hash_within};
 use super::catalog::{Catalog, ForeignKey, ReferentialAction, ScopeRule, Table};
@@ -70,9 +70,16 @@ impl Link<'_> {
     }
 
     /// The same for a link that needs notes, given its [`Self::parent_cell`].
-    pub(crate) fn lacks_note_in(&self, cell: ColumnId, child: &mut LazyRow, key: &mut Vec<u8>) -> bool {
-        matches!(self.read_note(cell, child.document), Ok(None | Some(IN_DOUBT | YET_TO_COME)))
-            && self.parent_key(child.with(&self.key.columns), key) == Reference::Key
+    pub(crate) fn lacks_note_in(
+        &self,
+        cell: ColumnId,
+        child: &mut LazyRow,
+        key: &mut Vec<u8>,
+    ) -> bool {
+        matches!(
+            self.read_note(cell, child.document),
+            Ok(None | Some(IN_DOUBT | YET_TO_COME))
+        ) && self.parent_key(child.with(&self.key.columns), key) == Reference::Key
     }
 
     /// The child's cell that names its parent.
