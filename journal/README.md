@@ -17,6 +17,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Compaction in a burst, and a short way for plain rows](merge-bursts.md)
 - [Removing passes from a merge](merge-passes.md)
 - [What a resync costs besides storing rows](merge-flat.md)
+- [Counting a merge's work](merge-work.md)
 - [Small commits](small-commits.md)
 - [One large COPY, and enrolment](copy.md)
 
