@@ -1,6 +1,6 @@
 """Open work that the head office had not seen when it cut the period off."""
 from cases_ageing_open_work import ROWS, RULES, SCHEMA, work
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_ageing import Calendar
 from steps_sync import comes_to, leave
 
@@ -73,7 +73,6 @@ def work_that_was_opened_offline_stays_while_the_head_office_carries_it_too(f):
     all_agree(f, office, *others, rows=("19", "19", "9", "19", "19"))
 
 
-@expected_failure
 @case("wrong", "BALLAST-1")
 def open_work_stays_that_only_a_regional_depot_had_at_the_cut_off(f):
     """The head office has not heard from the region for seven weeks. The cut-off reaches the region, and the link fails again."""
@@ -82,21 +81,28 @@ def open_work_stays_that_only_a_regional_depot_had_at_the_cut_off(f):
     east = clock.add("east", [office], (3,), is_depot=True)
     west = clock.add("west", [office, east], (3,), is_depot=True)
     courier = clock.add("courier", [office, east], (7,))
-    tablet = clock.add("tablet", [east], (3,))
+    tablet, mate = (clock.add(name, [east], (3,)) for name in ("tablet", "mate"))
     f.settle()
     for node in east, west, courier:
         node.links["office"].cut()
     courier.stop()
-    tablet.rows(work(1, is_open=True))
-    f.sync(tablet)
+    tablet.run([work(1, is_open=True), work(2)])
+    f.sync(tablet, mate)
     for days in 35, 15:
         clock.pass_days(days)
         clock.age(office)
-    tablet.stop(), tablet.start()
+    tablet.stop()
     courier.links["east"].cut(), courier.links["office"].heal()
     office.rows("CREATE TABLE marker (n int)")
     comes_to(f, "set-up", courier.start(), "TABLE marker", [])
     office.stop()
     courier.heal(), courier.stop(), courier.start()
     comes_to(f, "set-up", east, "TABLE marker", [])
-    f.expect(not until(lambda: not tablet.rows(DEFECTS), 15), "stays: the tablet has let it go")
+    # The author is not needed for that.
+    for node in mate, tablet:
+        node.proc.poll() is None or node.start()
+        node.rows("SELECT siding.sync_now()")
+        until(lambda node=node: answer(node, DEFECTS) != [("1",), ("2",)], 30, 0.01)
+        f.expect(not until(lambda node=node: answer(node, ROWS) != [("1", "1", "", "1", "1")], 2, 0.01), f"stays: {node.name} has {answer(node, ROWS)}")
+    east.heal(), west.heal()
+    all_agree(f, office, east, tablet, mate, rows=("1", "1", "", "1", "1"))

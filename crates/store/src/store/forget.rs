@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use siding_crdt::{Document, Dot, RowKey, ScopeId, ScopeSet, Version, WriterId};
+use siding_crdt::{Document, Dot, RowKey, ScopeId, ScopeSet, TableId, Version, WriterId};
 use siding_disk::{Error, Result};
 
 use crate::gc::forget::{TO_HIDE, dropped_head_key, own_write_key};
@@ -59,12 +59,20 @@ impl Store {
         self.hide_scopes(&scopes)
     }
 
+    /// Says that these periods leave for good, and that all which this node has there is safe without it. To give them up then
+    /// leaves no record of its own writes there, so nothing piles up over the years.
+    pub fn set_aged(&self, periods: BTreeSet<ScopeId>) {
+        self.pipeline.delivery.lock().aged = periods;
+    }
+
     /// Gives up every scope outside `keep`, with its rows and heads, in one step.
     ///
     /// The caller has made sure that another node has all that `delivered` shows of those scopes. If they hold more by
     /// now, nothing is dropped and the error is [`Error::ScopeChanged`].
     pub fn drop_scopes(&self, keep: &ScopeSet, delivered: &Snapshot) -> Result<()> {
-        self.close_trails(keep)?;
+        let mut aged = self.pipeline.delivery.lock().aged.clone();
+        aged.retain(|period| !keep.contains(*period));
+        self.close_trails(keep, &aged)?;
         let mut publisher = Publisher::begin(&self.pipeline, Size::Large);
         let basis = publisher.staged.basis.clone();
         let mut changes = Changes::new(&self.shared);
@@ -77,6 +85,7 @@ impl Store {
                 changes.add(item?.1, Document::default())?;
             }
         }
+        let tables = changes.tables.clone();
         publisher.staged.plan.holdings = basis.holdings().intersection(keep);
         publisher
             .staged
@@ -102,7 +111,7 @@ impl Store {
                         let key = keys::prefixed(keys::LOCAL, &dropped_head_key(writer, scope));
                         out.sink.put(&key, &head.position.to_be_bytes());
                         // Only a transaction gives a head a time. Its tail counts too, since that may be a client's move.
-                        if head.latest > 0 {
+                        if head.latest > 0 && !aged.contains(&scope) {
                             let key = keys::prefixed(keys::LOCAL, &own_write_key(scope, writer));
                             out.sink.put(&key, &head.position.to_be_bytes());
                         }
@@ -114,6 +123,12 @@ impl Store {
             Ok(())
         })?;
         let engine = &self.shared.engine;
+        if !aged.is_empty() {
+            // The rows may have left markers.
+            for table in tables.into_iter().filter(|it| *it >= TableId::FIRST_USER) {
+                engine.backlog.make_due(table);
+            }
+        }
         engine.own_heads.lock().forget_scopes(keep);
         let voided = CollectedPlaces::void_surveys(&engine.folder.rows(), keep);
         engine.collection_note.lock().add(&engine.folder, voided);
@@ -121,6 +136,8 @@ impl Store {
         _ = self.remove_forgotten_cuts();
         // If this fails, they go with the next scope or when they expire.
         _ = self.forget_last_writes();
+        // If this fails, they go with the next period.
+        _ = self.remove_footprints_of(&aged);
         Ok(())
     }
 
