@@ -49,7 +49,7 @@ Four tablets ran the old program and four the new, in the same run. Each is owed
 | The search for conflicts starts each batch after the last. RocksDB read every cleared page again to pass it. | It was 0.13 at full size, and was not timed again. | |
 | The whole merge | 6.57 to 5.90 | 10.83 to 7.78 |
 
-RUNS
+In that run a whole tablet went from 14.7 to 14.0 µs on the lab's rows, and from 21.8 to 18.1 on *rules*. Old and new tablets of *rules* ended with the depot's fingerprint.
 
 The first form of the rule for flaws gave up on any table with a dropped column or a key with an action. It gained the same on the lab's rows, and nothing on *rules*.
 
@@ -62,3 +62,4 @@ The first form of the rule for flaws gave up on any table with a dropped column 
 - **Items, children, hashes, notes and kept cells after the rows are visible.** No query needs them, and they are about 1.7 µs. But to make them later, both states of each row must be read again, which costs more, and sync would have to wait for them.
 
 What is left of the lab's 5.9 µs: look-ups 1.4, deriving 1.1, sorting about 0.7, filling segments 0.7, decoding, joining and encoding 0.7, and comparing and hashing 0.7.
+A depot that has a release of a roll call still reads all waiting notes after each merge with an urgent one, to find collected rows.
