@@ -7,9 +7,11 @@ was the merge. [The last attempt](merge-flat.md) had found no large stage, so th
 ## Method
 
 `week-end --tablets 80 --regions 1 --scale 0.25 --seed 8` ran eight tablets and a depot on four cores of a busy virtual machine, with incremental builds and folders in memory.
-Four tablets ran the old program and four the new, in the same run. Each is owed 525,000 rows, and the figures are µs for each of those. A stage's time is from a profile of all eight.
+Four tablets ran the old program and four the new, in the same run. Each is owed 525,000 rows, and the figures are µs for each of those. A stage's time is from one profile of all eight, and stages that were not touched differ by up to a tenth.
 
 ## The counts
+
+They are from a build with counters. The times are from one without.
 
 | on one tablet | behind, on a full link | keeping up, on a fifth of the link |
 | --- | --- | --- |
@@ -29,7 +31,7 @@ Four tablets ran the old program and four the new, in the same run. Each is owed
 - **Busy rows are not the cost.** Even in 59 merges, those with 32 rivals or more are 0.3% of the rows and 3% of the old cells.
 - **Inserts cost RocksDB no look-up.** The filter of loose rows answers for them.
 - A tablet that is behind merges all that it has staged. Small merges are dearer by their look-ups, and happen only while there is CPU to spare.
-- **Threads cost nothing.** Tablets held to one core, and so to one thread, took 14.6 to 19.0 µs against 15.0 to 15.6. In a profile at full size, page faults are 0.27 µs and the lab's pauses 0.38.
+- **One thread is no quicker than two.** Tablets held to one core took 14.6 to 19.0 µs against 15.0 to 15.6, in one run. In a profile at full size, page faults are 0.27 µs and the lab's pauses 0.38.
 - **The notes were read twice.** One row that needs attention at once, such as a row that two tablets have deleted, had the merge's follow-up read all of its notes back.
 
 ## What each change gained
@@ -46,10 +48,19 @@ Four tablets ran the old program and four the new, in the same run. Each is owed
 | The cells to keep for cuts are found in one pass, where each had been sought among all. | 0.19 to 0.10 | 0.40 to 0.16 |
 | A cell's tag is written at once for its hash. | 0.19 to 0.17 | 0.71 to 0.56 |
 | **Urgent notes have pages of their own**, with odd numbers, so the follow-up reads no others. | 0.05 to 0.02; it was 0.32 at full size | |
-| The search for conflicts starts each batch after the last. RocksDB read every cleared page again to pass it. | It was 0.13 at full size, and was not timed again. | |
+| The search for conflicts starts each batch after the last. RocksDB read every cleared page again to pass it. | reading notes: 0.16 to 0.09, with the follow-up's | |
 | The whole merge | 6.57 to 5.90 | 10.83 to 7.78 |
 
-In that run a whole tablet went from 14.7 to 14.0 µs on the lab's rows, and from 21.8 to 18.1 on *rules*. Old and new tablets of *rules* ended with the depot's fingerprint.
+A whole tablet gained about a twentieth on the lab's rows. The odd tablets are the quicker with either program, so the two changed places. Rows were checked in the last run, and were right.
+
+| µs a row until visible | | | | | |
+| --- | --- | --- | --- | --- | --- |
+| the new program ran on the tablets that are | even | odd | even | odd | even |
+| old | 14.7 | 14.8 | 14.0 | 14.0 | 12.9 |
+| new | 14.0 | 13.7 | 13.9 | 13.1 | 12.9 |
+
+Until quiet, the second run took 19.9 and 18.8, and **the last 17.6 and 18.2**. With two tablets of each in one run, *rules* went from 21.8 to 18.1 µs. The [earlier table](merge-flat.md#other-data) with twelve
+indexes went from 19.0 to 18.3, and until quiet from 36.1 to 36.5. All of those tablets ended with the fingerprint of their depot, which ran the old program.
 
 The first form of the rule for flaws gave up on any table with a dropped column or a key with an action. It gained the same on the lab's rows, and nothing on *rules*.
 
