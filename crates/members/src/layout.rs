@@ -203,7 +203,7 @@ pub(crate) fn invite_row(invite: InviteId) -> RowKey {
     RowKey::new(INVITES, RowId::named(&[b"invite", &invite.0]))
 }
 
-pub(crate) fn release_row(need: &Dependency) -> RowKey {
+pub fn release_row(need: &Dependency) -> RowKey {
     RowKey::new(
         RELEASES,
         RowId::named(&[

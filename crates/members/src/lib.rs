@@ -62,7 +62,9 @@ pub use head_office::LastFullDepot;
 pub use invite::Invite;
 pub use invite_list::ListedInvite;
 pub use lapse::Relinquishment;
-pub use layout::{RELEASES, SCHEMA_LINKS, SIGNED_FLOORS, cells_of_rights, may_change_scopes};
+pub use layout::{
+    RELEASES, SCHEMA_LINKS, SIGNED_FLOORS, cells_of_rights, may_change_scopes, release_row,
+};
 pub use lineage::Lineage;
 pub use membership::{Caller, Membership};
 pub use overruled::Overruled;

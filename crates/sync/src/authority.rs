@@ -184,6 +184,11 @@ pub trait Authority: Send + Sync {
     /// introduced by the very batch that holds its writes. Every cell has a good signature. Called
     /// for each merge, nearly always with no items.
     fn review(&self, arriving: &[&Item]) -> Arc<dyn Review>;
+
+    /// Whether this catalog item can be a release of some positions in the lane of `dependency`.
+    fn may_release(&self, _item: &Item, _dependency: &Dependency) -> bool {
+        true
+    }
 }
 
 /// One view of the membership. An `Err` holds the reason, for the administrator.

@@ -613,6 +613,11 @@ impl siding_sync::Authority for Authority {
             arriving,
         )))
     }
+
+    fn may_release(&self, item: &Item, dependency: &Dependency) -> bool {
+        item.key.table == siding_members::RELEASES
+            && item.key == siding_members::release_row(dependency)
+    }
 }
 
 struct Verdicts(siding_members::Result<Review>);

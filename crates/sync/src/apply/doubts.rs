@@ -2,6 +2,7 @@
 //!
 //! The store says what [`Doubt`]s some heads would bring (`borders.rs` there). This finds the transfers that are to blame.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use siding_store::{Doubt, ScopeId, ScopeSet, Seq};
@@ -113,7 +114,7 @@ impl<'a> Doubter<'a> {
             });
         }
         // A depot that has released a position clears it if some head depends on it. None does on what this node has handed over.
-        let membership = self.authority.review(&catalog_of(transfers));
+        let membership = LazyCell::new(|| self.authority.review(&catalog_of(transfers)));
         doubts.retain(|doubt| !doubt.is_handed_over || !membership.is_released(&doubt.named));
         doubts
     }

@@ -546,9 +546,14 @@ impl<'a> Join<'a> {
         if stays_hidden || self.covers(dependency)? {
             return Ok(true);
         }
-        let membership = self
-            .membership
-            .get_or_insert_with(|| self.authority.review(&catalog_of(self.transfers)));
+        let mut arriving = (self.transfers.iter()).flat_map(|it| &it.requirements.catalog);
+        let membership = if arriving.any(|it| self.authority.may_release(it, dependency)) {
+            let review = || self.authority.review(&catalog_of(self.transfers));
+            self.membership.get_or_insert_with(review).clone()
+        } else {
+            // To review a first copy's members takes thousands of signatures.
+            self.authority.review(&[])
+        };
         let lowered = membership.lowered(dependency);
         let is_unbounded = membership.is_released_without_bound(&lowered);
         Ok(self.covers(&lowered)? || (is_unbounded && self.has_all_that_survives(&lowered)?))
