@@ -1,5 +1,6 @@
 """Power cuts, through the library of the lab's fault run. crates/lab/src/faults/hardware.rs says what a cut can lose."""
 import os
+import re
 import struct
 import subprocess
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 SOURCE = Path(__file__).parents[2] / "crates/lab/src/faults/hardware.c"
 PAGE = 4096
 ENTRY = struct.Struct("=4Q")  # A file's inode and time of birth, its length when it was synced, and how far it was then filled.
-FATAL_FSYNC = 3
+SWITCHES = re.search(r"enum \{ (.*), SWITCHES \}", SOURCE.read_text())[1].split(", ")
 
 
 def build_library(folder):
@@ -25,7 +26,7 @@ class Disk:
     def die_at_fsync(self, count):
         """The node is killed as it starts to sync the n-th table from now. With 0 it is not."""
         with open(self.switches, "r+b") as file:
-            os.pwrite(file.fileno(), struct.pack("=q", count), FATAL_FSYNC * 8)
+            os.pwrite(file.fileno(), struct.pack("=q", count), SWITCHES.index("FATAL_FSYNC") * 8)
 
     def files(self):
         """Python cannot read a time of birth."""
