@@ -68,7 +68,7 @@ class Checker:
         self.endings()
 
     def broke(self, promises, key, what):
-        self.problems.setdefault((promises, key), (promises, what))
+        self.problems.setdefault((promises, key), (promises, str(what)))
 
     def is_old(self, key, date):
         """Whether the row may be old on some node. A time only ever grows."""
@@ -94,7 +94,7 @@ class Checker:
 
     def agreement(self):
         for event in self.of["agreed"]:
-            self.figures[f"{event['stage']}, s"] = round(event["after"], 1)
+            self.figures[f"{event['stage']}, s"] = round(event["after"], 1) or 0.1
             if event["odd"] or event["after"] > 62:
                 self.broke(event["promises"], event["stage"], event)
 
@@ -158,10 +158,12 @@ class Checker:
                 self.broke("B7", (name, value), f"{where}: the index has {count} samples of {value}")
 
         keeps_all = node["role"] != "tablet" and not (node["role"] == "regional" and self.run["depots_drop"])
-        needed = with_all_they_keep(model, {key for key in model if key in self.carried}) | {key for key in model if not self.is_old(key, snapshot["date"])}
+        carried = with_all_they_keep(model, self.carried & model.keys())
         for key in model.keys() - shown.keys():
-            if key in needed:
-                self.broke("D130 B10", (name, key), f"{where} lacks {key}, which has always been young or open: {model[key]}")
+            if not self.is_old(key, snapshot["date"]):
+                self.broke("D130 B10", (name, key), f"{where} lacks {key}, which is young: {model[key]}")
+            elif key in carried:
+                self.broke("D132", (name, key), f"{where} lacks {key}, which open work has always needed: {model[key]}")
             elif self.may_be_retired(key, snapshot):
                 self.figures["sightings of rows that may be retired"] += 1
             elif keeps_all:

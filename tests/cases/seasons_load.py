@@ -218,7 +218,7 @@ def undo(run, sql, rng, txn):
 
 def snapshot(run, sql, rng, stage=None):
     event = {"e": "snapshot", **sql.who(), "stage": stage, "t0": clock()}
-    if not sql.node.scopes and not sql.node.is_previous:
+    if sql.node.role == "full" and not sql.node.is_previous:
         event["delivered"] = sql("SELECT name, extract(epoch FROM delivered_through)::float8 FROM siding.nodes WHERE delivered_through IS NOT NULL")
     sql("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
     event["rows"] = {table: sql(SCANS[table]) for table in rng.sample([*SCANS], len(SCANS))}

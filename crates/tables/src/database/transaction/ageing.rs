@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use siding_store::ScopeId;
-use siding_values::{Result, Value, error};
+use siding_values::{Error, Result, Value, error};
 
 use super::Transaction;
 use super::rescoping::is_alone;
 use super::rows::Change;
 use crate::database::locks::{TableLock, Wait};
-use crate::errors::from_members;
+use crate::errors::{from_members, from_store};
 use crate::read::periods::Placing;
 use crate::schema::catalog::{Column, Definition, Oid, Table, TableDefinition, mentions_column};
 use crate::schema::retention::{Retention, ages, has_many_rows, may_be_kept};
@@ -193,13 +193,33 @@ impl Transaction {
         if own.is_none_or(|it| it.role().is_depot() || it.scopes.holdings().contains(scope)) {
             return Ok(());
         }
-        let error = error!(
-            OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "cannot {} that is about to leave this tablet",
-            what()
-        );
-        Err(error.with_hint(
-            "The row is older than its retention rule keeps it. Make the change on a depot.",
-        ))
+        Err(leaving_error(&what()))
     }
+
+    /// A period can leave between a statement and its commit. The store takes that for a lack of rights.
+    pub(super) fn explain_failed_commit(&self, error: siding_store::Error) -> Error {
+        if let siding_store::Error::OutOfScope(scope) = error
+            && let stored = self.database().store().snapshot()
+            && self
+                .reader
+                .periods
+                .is_period(&stored, scope)
+                .unwrap_or(false)
+            && let Ok(Some(own)) = siding_members::Roster::new(&stored).local()
+            && own.holdings.has_region_of(scope)
+        {
+            return leaving_error("change a row");
+        }
+        from_store(error)
+    }
+}
+
+fn leaving_error(what: &str) -> Error {
+    let error = error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "cannot {what} that is about to leave this node"
+    );
+    error.with_hint(
+        "The row is older than its retention rule keeps it. Make the change on a depot that has it.",
+    )
 }

@@ -250,7 +250,7 @@ impl Transaction {
                         matches!(outcome, Ok(()) | Err(siding_store::Error::Unconfirmed(_)));
                     *is_committed
                 })?;
-            outcome.map_err(from_store)
+            outcome.map_err(|error| self.explain_failed_commit(error))
         };
         let outcome = database.local_commits.count(|| match participant {
             Some(participant) => participant.commit(write),
