@@ -6,8 +6,9 @@ from pathlib import Path
 from rig import case
 
 
-def finds_no_violation(f, program):
-    options = ["--bin", f.opts.bin, "--seed", str(f.opts.seed), "--ports", f.opts.ports, "--dir", f.dir, "--seconds", "20"]
+def finds_no_violation(f, program, *more):
+    """The run's folder is beside the case's, so that a failed one outlasts the case."""
+    options = ["--bin", f.opts.bin, "--seed", str(f.opts.seed), "--ports", f.opts.ports, "--dir", f.dir.parent, "--seconds", "20", *more]
     done = subprocess.run([sys.executable, "-B", Path(__file__).with_name(program), *options], check=False)
     f.expect(done.returncode == 0, f"promises: {program} ended with {done.returncode}")
 

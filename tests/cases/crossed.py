@@ -233,6 +233,7 @@ class Run(record.Faults):
         began = clock()
         while True:
             after, odd = clock() - began, find_odd()
+            self.log({"e": "compared", "stage": stage, "t0": began + after, "t1": clock(), "odd": str(odd)[:1500]})
             if not odd or after > 120:
                 self.log({"e": "agreed", "stage": stage, "promises": promises, "after": after, "odd": odd, "load": os.getloadavg()[0]})
                 return

@@ -221,7 +221,9 @@ class Run(crossed.Run):
 
     def age(self, sql, rng):
         if self.has_rules and not sql.node.is_previous:
+            t0 = clock()
             sql("SELECT siding.age_now()")
+            self.log({"e": "age_now", **sql.who(), "t0": t0, "t1": clock()})
             for state, carried in sql("SELECT state, carried FROM siding.periods") if sql.node.name == OFFICE and rng.random() < 0.2 else ():
                 self.count(f"sightings of {state} periods")
                 self.count("sightings of carried rows", carried or 0)

@@ -258,5 +258,6 @@ def read_as_app(run, sql, rng):
 
 
 def vacuum(run, sql, rng):
+    t0 = clock()
     sql("VACUUM FULL")
-    run.count("VACUUM FULL")
+    run.log({"e": "count", "of": "VACUUM FULL", "n": 1, **sql.who(), "t0": t0, "t1": clock()})
