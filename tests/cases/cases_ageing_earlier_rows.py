@@ -181,3 +181,20 @@ def kills_lose_no_earlier_row(f):
     for node in office, second, east:
         comes_to(f, "kept", node, DIGEST, whole)
     is_clean(f, *f.nodes)
+
+
+@case("wrong", "SEASONS-3")
+def earlier_rows_and_their_lost_updates_keep_their_authors(f):
+    clock, office, ann, bob = crew(f, "ann", "bob")
+    ann.cut()
+    ann.rows("UPDATE visits SET note = 'by ann' WHERE id IN (60, 61)")
+    bob.rows("UPDATE visits SET note = 'by bob' WHERE id = 61")
+    ann.heal()
+    f.sync()
+    authors = "SELECT _written_by FROM visits WHERE id BETWEEN 59 AND 61 UNION ALL SELECT 'lost by ' || written_by FROM siding.lost_updates ORDER BY 1"
+    office.run(RULES)
+    for _ in range(3):
+        step(f, office, ann, bob)
+    comes_to(f, "set-up", ann, SHOWN, ONLY_OPEN_WORK)
+    for node in office, clock.add("second", [office]):
+        comes_to(f, "authors", node, authors, [("ann",), ("bob",), ("lost by ann",), ("office",)], 0)

@@ -134,3 +134,12 @@ def a_kill_while_retiring_leaves_each_row_on_the_depot_or_in_an_archive(f):
         f.expect(archived | set(office.rows(families)) == everything, f"kept: rows are lost or torn after attempt {attempt}")
     office.rows(retire(f, "last"))
     comes_to(f, "retired", office, ROWS, having(), 0)
+
+
+@case("wrong", "SEASONS-4")
+def retiring_does_not_take_the_parent_of_its_own_transactions_row(f):
+    clock = Calendar(f)
+    office = clock.office(*SCHEMA, *RULES, work(1))
+    pass_weeks(clock, office)
+    state = office.state(f"INSERT INTO readings VALUES (2, 1); {retire(f, 'archive')}")
+    f.expect(state == "25001" and answer(office, ROWS) == having(1), f"refused: {state}, and the office has {answer(office, ROWS)}")

@@ -29,3 +29,9 @@ def a_record_of_crossed_features_keeps_every_promise(f):
 def a_record_of_regional_depots_keeps_every_promise(f):
     """A run of regional.py."""
     finds_no_violation(f, "regional.py")
+
+
+@case("held")
+def a_record_of_months_of_ageing_keeps_every_promise(f):
+    """A run of seasons.py."""
+    finds_no_violation(f, "seasons.py", "--upgrade")

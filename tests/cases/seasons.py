@@ -43,6 +43,7 @@ FLEET = [
     ("wide", "tablet", [OFFICE, "second"], (1, 2)),
     ("other", "tablet", ["second"], (2,)),
 ]
+DELIVERED = "SELECT on_no_depot, siding.is_safe() FROM siding.unsynced"
 WEEK_SECONDS = 3
 RETIRED_AFTER_DAYS = 28
 
@@ -69,7 +70,7 @@ class Run(crossed.Run):
 
     def prepare(self, name, role, peers, scopes):
         node = super().prepare(name, role, peers, scopes)
-        node.disk, node.authored, node.sampled = power.Disk(self.library, node.dir), set(), set()
+        node.disk, node.authored, node.sampled, node.confirmed = power.Disk(self.library, node.dir), set(), set(), []
         node.env = {**self.calendar.env, **node.disk.env, "LD_PRELOAD": f"{self.library} {self.calendar.env['LD_PRELOAD']}"}
         if name == "near":
             node.sync_port = rig.fleet.free_port()
@@ -235,6 +236,8 @@ class Run(crossed.Run):
             clients += [(node, "writer", partial(load.request, self, writes), 0.12 if node.name == OFFICE else 0.25),
                         (node, "reader", partial(load.snapshot, self), 0.8), (node, "app", partial(load.read_as_app, self), 2),
                         (node, "vacuum", partial(load.vacuum, self), 25)]
+            if node.role == "tablet":
+                clients.append((node, "asker", partial(load.ask_reached_depot, self), 0.7))
             if node.name != "second":
                 clients.append((node, "ager", self.age, 1 if node.name == OFFICE else 3))
         return clients
@@ -273,6 +276,8 @@ class Run(crossed.Run):
                     odd.append((node.name, "rows", sorted(wrong)[:5]))
                 if wrong := set(node.rows("SELECT txn, region FROM receipts")) ^ {it for it in receipts if self.has_moves or it[1] in regions}:
                     odd.append((node.name, "receipts", sorted(wrong)[:5]))
+                if node.rows(DELIVERED) != [(0, True)]:
+                    odd.append((node.name, "undelivered", rig.answer(node, DELIVERED)))
             for pair in (OFFICE, "second"), ("near", "mate"):
                 for query in [*load.SCANS.values(), load.NOTES, load.LISTED, "SELECT siding.fingerprint()"]:
                     if self.nodes[pair[0]].rows(query) != self.nodes[pair[1]].rows(query):

@@ -3,7 +3,8 @@ from collections import Counter, defaultdict
 
 from seasons_load import COLUMNS, KEEP_DAYS, OFFICE, OWN, REGIONS, SHARES
 
-KEEP = KEEP_DAYS * 86400
+DAY = 86400
+KEEP = KEEP_DAYS * DAY
 DEFAULTS = {"total": 0, "is_recalled": False}
 # A node that stops, a lock that is waited for, and a wait for a row that has changed scope.
 PASSING_ERRORS = {None, "57P01", "57P03", "40001", "40P01", "55P03"}
@@ -82,17 +83,21 @@ class Checker:
         for event in self.of["error"] + self.of["txn"] + self.of["retire"]:
             state = event.get("state")
             self.figures[f"error {state}"] += bool(state)
-            key = event.get("of")
-            is_old = key in self.born and self.is_old(key, event["date"])
+            keys = event.get("picked", [])[0 if event.get("is_at_commit") else -1:]
+            is_old = any(self.is_old(key, event["date"]) for key in keys)
             if state == "55000" and is_old and self.nodes[event["node"]]["role"] != "full":
                 continue
             # A merge may have taken the parent away since it was drawn.
-            if state == "23503" and (is_old or key in self.moved):
+            if state == "23503" and (is_old or self.moved.intersection(keys)):
                 continue
             if state not in PASSING_ERRORS and (event["e"], state) != ("retire", "08006"):
                 self.broke("D130" if state == "55000" else "D41", (event.get("node"), state, event.get("kind")), event)
 
     def agreement(self):
+        for event in self.of["reached_depot"]:
+            self.figures["reached_depot was true"] += 1
+            if event["lacking"]:
+                self.broke("D7", event["node"], event)
         for event in self.of["agreed"]:
             self.figures[f"{event['stage']}, s"] = round(event["after"], 1) or 0.1
             if event["odd"] or event["after"] > 62:
@@ -133,12 +138,13 @@ class Checker:
             before = snapshot
 
     def deliveries(self, snapshot, receipts, where):
-        through = dict(snapshot.get("delivered", ()))
-        due = [t for t in self.txns.values() if t["outcome"] == "yes" and t["date"] < through.get(t["node"], 0) and t["id"] not in self.undone]
+        """Depots tell each other ages, and the clock jumps by whole days meanwhile. So only the time of day is compared, which starts at noon."""
+        through = {name: date % DAY for name, date in snapshot.get("delivered", ())}
+        due = [t for t in self.txns.values() if t["outcome"] == "yes" and t["date"] % DAY < through.get(t["node"], 0) and t["id"] not in self.undone]
         self.figures["commits that delivered_through covered"] += len(due)
         for t in due:
             if t["id"] not in receipts:
-                self.broke("D117", (snapshot["node"], t["node"]), f"{where} lacks {t['id']} of {t['date']:.1f}, and says {t['node']} is at {through[t['node']]:.1f}")
+                self.broke("D117", (snapshot["node"], t["node"]), f"{where} lacks {t['id']} of {t['date'] % DAY:.1f}, and says {t['node']} is at {through[t['node']]:.1f}")
 
     def rows(self, node, snapshot, txns, where):
         name, shown, (model, unborn) = node["node"], rows_of(snapshot), replay(txns)

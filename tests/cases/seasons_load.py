@@ -3,6 +3,8 @@
 Each transaction has a number, and inserts a receipt. Only `total` and `note` have several writers. Each node has a column of its own, only a row's
 author deletes it or changes anything else, and only the head office moves or recalls one. So a snapshot's receipts say what all of its other cells must be.
 """
+from contextlib import suppress
+
 import psycopg
 from record import Nothing, clock
 
@@ -47,7 +49,7 @@ class Transaction:
     def __init__(self, run, sql, rng, kind):
         self.run, self.sql, self.node, self.rng, self.id = run, sql, sql.node, rng, next(run.numbers)
         self.region = rng.choice(self.node.scopes or REGIONS)
-        self.event = {"e": "txn", "id": self.id, **sql.who(), "kind": kind, "region": self.region, "t0": clock(), "writes": [], "outcome": "no"}
+        self.event = {"e": "txn", "id": self.id, **sql.who(), "kind": kind, "region": self.region, "t0": clock(), "picked": [], "writes": [], "outcome": "no"}
 
     def perform(self, work):
         self.sql("BEGIN")
@@ -63,9 +65,10 @@ class Transaction:
             self.node.authored.update(write["id"] for write in self.event["writes"] if write["op"] == "insert")
             self.sql("COMMIT")
             self.event["outcome"] = "yes"
+            self.node.confirmed.append(self.id)
         except (Nothing, psycopg.Error) as error:
             if isinstance(error, psycopg.Error):
-                self.event.update(state=error.sqlstate, error=str(error)[:200])
+                self.event.update(state=error.sqlstate, error=str(error)[:200], is_at_commit=self.event["outcome"] == "maybe")
                 if error.sqlstate not in (None, "57P01", "58030"):
                     self.event["outcome"] = "no"
             self.sql("ROLLBACK")
@@ -97,8 +100,8 @@ class Transaction:
         keys = [it for it, in self.sql(f"SELECT {key} FROM {table} WHERE {region} AND {where}") if not is_own or it in self.node.authored]
         if not keys:
             raise Nothing
-        self.event["of"] = self.rng.choice(sorted(keys)[-self.rng.choice([5, 10**6]):])
-        return self.event["of"]
+        self.event["picked"].append(key := self.rng.choice(sorted(keys)[-self.rng.choice([5, 10**6]):]))
+        return key
 
     def now(self):
         return int(self.sql("SELECT extract(epoch FROM now())::bigint")[0][0])
@@ -255,6 +258,19 @@ def read_as_app(run, sql, rng):
             run.log({**event, "last": edition()})
             if run.is_over.wait(rng.uniform(0.05, 0.5)):
                 return
+
+
+def ask_reached_depot(run, sql, rng):
+    """A depot that does not answer may have the commits."""
+    def lacking(depot):
+        with suppress(psycopg.OperationalError):
+            return sorted(set(own) - {txn for txn, in depot.rows("SELECT txn FROM receipts")})
+        return []
+
+    own = sql.node.confirmed[-50:]
+    if sql("SELECT siding.reached_depot()")[0][0]:
+        depots = [lacking(node) for node in list(run.nodes.values()) if node.role != "tablet"]
+        run.log({"e": "reached_depot", **sql.who(), "t1": clock(), "lacking": sorted(set(own).intersection(*depots))})
 
 
 def vacuum(run, sql, rng):

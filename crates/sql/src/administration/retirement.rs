@@ -28,6 +28,13 @@ fn retire(call: &Call) -> Result<Value> {
     if !runner.transaction.holds_everything() {
         bail!(INSUFFICIENT_PRIVILEGE, "only a full depot may retire rows");
     }
+    // Its deletes commit by themselves, and would not see what refers to their rows.
+    if runner.transaction.has_staged_writes() {
+        bail!(
+            ACTIVE_SQL_TRANSACTION,
+            "siding.retire() cannot run in a transaction that has written"
+        );
+    }
     let membership = engine.network.membership();
     let Some(calendar) = membership.roster().calendar().map_err(from_members)? else {
         let error = error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "no table's rows age");

@@ -63,7 +63,14 @@ impl WriteSet {
         successor: Successor,
         is_copied: impl Fn(ColumnId) -> bool,
     ) -> Result<()> {
-        let copy = seen.copy_for(successor.location.scope, is_copied);
+        let home = successor.location.scope;
+        let mut copy = seen.copy_for(home, is_copied);
+        // Writers of the global scope need no list, since every node has their heads.
+        if seen.scope().is_some_and(|it| it.shares_region_with(home))
+            && let Some(list) = (self.drafted_at).list_of_authors_of_copy(seen, (&copy, home))?
+        {
+            copy.join_cell(list);
+        }
         for (blob, _) in copy.all_cells().filter_map(|cell| cell.blob(key)) {
             let _pin = self.drafted_at.blob_store().pin(blob);
             if self.drafted_at.blob_store().has(&blob) {

@@ -151,4 +151,18 @@ impl Snapshot {
             None => Ok(None),
         }
     }
+
+    /// The list for the `copy` that a row gets in `home`, under a new id. That has no fragment in the scope where `original` was written.
+    pub(crate) fn list_of_authors_of_copy(
+        &self,
+        original: &Document,
+        (copy, home): (&Document, ScopeId),
+    ) -> Result<Option<Cell>> {
+        let unplaced = copy.all_cells().map(|cell| Cell {
+            place: Dot::PENDING,
+            ..cell.clone()
+        });
+        let both = Document::from_cells(original.all_cells().cloned().chain(unplaced).collect());
+        NewWriters::new(WriterId::MIN).complete_list(self, &both, home)
+    }
 }

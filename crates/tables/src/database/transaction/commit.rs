@@ -195,13 +195,20 @@ impl Transaction {
         }
     }
 
+    /// Whether a statement has written a row or a definition, even one that a savepoint has taken back.
+    pub fn has_staged_writes(&self) -> bool {
+        let state = self.state.lock();
+        self.connection.0.state.lock().tick != state.start
+    }
+
     /// `is_committed` can be true after an error: in strict mode, peers may fail to confirm.
     fn write_out(&self, is_committed: &mut bool) -> Result<()> {
         self.state.lock().is_writing_out = true;
         // First, since the copy of an empty table has nothing else to write.
         let copies = self.store_copies()?;
+        let has_staged = self.has_staged_writes();
         let state = self.state.lock();
-        let has_written = self.connection.0.state.lock().tick != state.start
+        let has_written = has_staged
             || !state.sequences.is_empty()
             || !state.local.is_empty()
             || !state.rights.is_empty()
