@@ -44,6 +44,7 @@ FLEET = [
     ("other", "tablet", ["second"], (2,)),
 ]
 DELIVERED = "SELECT on_no_depot, siding.is_safe() FROM siding.unsynced"
+ORPHANS = "SELECT row_id FROM siding.conflicts WHERE kind = 'foreign_key'"
 WEEK_SECONDS = 3
 RETIRED_AFTER_DAYS = 28
 
@@ -262,25 +263,34 @@ class Run(crossed.Run):
 
     # ------------------------------------------------------------ the ending
 
+    def ask(self, node, query):
+        t0, rows = clock(), node.rows(query)
+        if clock() - t0 > 3:
+            self.log({"e": "slow", "node": node.name, "of": query[:60], "t0": t0, "t1": clock()})
+        return rows
+
     def disagreements(self, is_aged=False):
         """This only says when to take the last snapshots. The checker judges those by the record."""
         office, odd = self.nodes[OFFICE], []
         try:
-            staying, receipts = office.rows(load.STAYING), office.rows("SELECT txn, region FROM receipts")
+            staying, receipts = self.ask(office, load.STAYING), self.ask(office, "SELECT txn, region FROM receipts")
             for node in self.nodes.values():
-                is_aged and node.name != "second" and node.rows("SELECT siding.age_now()")
-                regions, keys = node.scopes or load.REGIONS, {key for key, in node.rows(load.KEYS)}
+                is_aged and node.name != "second" and self.ask(node, "SELECT siding.age_now()")
+                regions, keys = node.scopes or load.REGIONS, {key for key, in self.ask(node, load.KEYS)}
                 wanted = {key for key, region in staying if region in regions}
                 lets_go = is_aged and (node.role == "tablet" or (node.role == "regional" and self.depots_drop))
                 if wrong := wanted ^ keys if lets_go else wanted - keys:
                     odd.append((node.name, "rows", sorted(wrong)[:5]))
-                if wrong := set(node.rows("SELECT txn, region FROM receipts")) ^ {it for it in receipts if self.has_moves or it[1] in regions}:
+                if wrong := set(self.ask(node, "SELECT txn, region FROM receipts")) ^ {it for it in receipts if self.has_moves or it[1] in regions}:
                     odd.append((node.name, "receipts", sorted(wrong)[:5]))
-                if node.rows(DELIVERED) != [(0, True)]:
+                if self.ask(node, DELIVERED) != [(0, True)]:
                     odd.append((node.name, "undelivered", rig.answer(node, DELIVERED)))
+                # It lists such a row until its parent is back, or it has left too.
+                if orphans := set(self.ask(node, ORPHANS)) - set(self.ask(office, ORPHANS)):
+                    odd.append((node.name, "orphans", len(orphans)))
             for pair in (OFFICE, "second"), ("near", "mate"):
                 for query in [*load.SCANS.values(), load.NOTES, load.LISTED, "SELECT siding.fingerprint()"]:
-                    if self.nodes[pair[0]].rows(query) != self.nodes[pair[1]].rows(query):
+                    if self.ask(self.nodes[pair[0]], query) != self.ask(self.nodes[pair[1]], query):
                         odd.append((pair, query[:50]))
         except psycopg.Error as error:
             odd.append(str(error)[:200])
