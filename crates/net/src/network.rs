@@ -204,6 +204,11 @@ impl Network {
         self.local_address
     }
 
+    /// Whether any peer is in reach.
+    pub fn is_connected(&self) -> bool {
+        !self.node.connections().is_empty()
+    }
+
     /// Fails, with a message for the client, while the node is catching up.
     pub fn readiness(&self) -> Result<(), String> {
         if let Some(reason) = &*self.node.breakdown.borrow() {
@@ -504,9 +509,9 @@ impl Network {
         self.node.clock_lag()
     }
 
-    /// Says how this node, if it is a tablet, keeps its own open work out of the periods that it lets go. It lets none go until then.
-    pub fn carry_own_inserts_by(&self, carry: crate::fleet::leaving::CarryOwnInserts) {
-        _ = self.node.authority.leaving.carry_own_inserts.set(carry);
+    /// Says how this node, if it is a tablet, keeps unheard open work out of the periods that it lets go. It lets none go until then.
+    pub fn carry_unheard_by(&self, carry: crate::fleet::leaving::CarryUnheard) {
+        _ = self.node.authority.leaving.carry_unheard.set(carry);
         self.node.wakers.review.notify_one();
     }
 

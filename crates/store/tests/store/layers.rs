@@ -417,3 +417,34 @@ fn layers_stay_few_even_if_nothing_rewrites_them_in_the_background() {
     model.set(&keys, LEFT, 149);
     model.assert_shown_by(&node);
 }
+
+#[test]
+fn an_idle_tablet_folds_what_an_earlier_run_left_loose_and_then_has_nothing_to_do() {
+    let node = Node::new(ScopeSet::only([]), 64);
+    let mut keys = node.insert(Location::GLOBAL, 12_000);
+    for _ in 0..5 {
+        keys.extend(node.insert(Location::GLOBAL, 50));
+    }
+    node.delete(keys[7]);
+    let (rows, node) = (node.rows(), node.restart());
+    pack_all(&node);
+    let is_last_row_packed = || {
+        let (mut reader, mut is_packed) = (node.store.snapshot().row_reader(TABLE), false);
+        while let Some((_, row)) = reader.next_row().unwrap() {
+            is_packed = matches!(row, StoredRow::Packed(_));
+        }
+        is_packed
+    };
+    assert!(!is_last_row_packed());
+
+    while node.store.prepare_resync().unwrap() {}
+    assert!(is_last_row_packed());
+    assert_eq!(node.rows(), rows);
+
+    // The filter that it has made must hear of this row.
+    node.set(&keys[..1], LEFT, 77);
+    assert!(!node.store.prepare_resync().unwrap());
+    let changed = node.store.snapshot().documents(&keys[..1]).unwrap().next();
+    assert_eq!(number(&changed.unwrap().unwrap(), LEFT), 77);
+    node.assert_sound();
+}
