@@ -1,7 +1,7 @@
 """What a tablet's application sees at the moment when periods leave."""
 import psycopg
 from cases_ageing_open_work import RULES, SCHEMA, work
-from rig import Profile, answer, case, connect, until
+from rig import Profile, answer, case, connect, expected_failure, until
 from steps_ageing import Calendar
 from steps_sync import leave
 
@@ -27,6 +27,10 @@ def returns_with_its_open_work_in_sight(f, days):
         clock.age(office)
     office.rows(BACKLOG)
     tablet.heal(Profile(5, 200, 0)), tablet.stop(), tablet.start()
+    keeps_its_open_work_in_sight(f, tablet)
+
+
+def keeps_its_open_work_in_sight(f, tablet):
     with connect(tablet.port) as conn:
         def is_back():
             shown = conn.execute(OPEN).fetchall()
@@ -57,3 +61,21 @@ def an_edit_that_outlasts_its_period_is_refused_as_one_of_a_closed_row(f):
             f.expect(False, "set-up: the period has not left")
         except psycopg.Error as error:
             f.expect(error.sqlstate == "55000", f"refusal: {error.sqlstate} {error}")
+
+
+@expected_failure
+@case("wrong", "SEASONS-1")
+def open_work_stays_on_a_tablet_that_is_upgraded_weeks_after_the_first_rule(f):
+    clock = Calendar(f)
+    office = clock.add("office", previous=True)
+    office.run(SCHEMA)
+    tablet = clock.add("tablet", [office], (3,), previous=True)
+    tablet.rows(work(1, is_open=True))
+    f.settle()
+    office.upgrade().run(["SELECT siding.enable_feature('ageing')", *RULES])
+    for days in 35, 15:
+        clock.pass_days(days)
+        clock.age(office)
+    office.rows(BACKLOG)
+    tablet.heal(Profile(5, 200, 0))
+    keeps_its_open_work_in_sight(f, tablet.upgrade())
