@@ -23,11 +23,14 @@ It does not cover: attachments, strict nodes, wrong clocks or changes of a table
 
 | Bug | What the user saw | Found by | State |
 | --- | --- | --- | --- |
-| [SEASONS-1](bugs/seasons-1-carried-work-leaves-during-a-merge.md) | A tablet that had been away for five weeks lacked its old open defects while it merged its backlog. | Two of the first five runs | Fixed |
+| [SEASONS-1](bugs/seasons-1-carried-work-leaves-during-a-merge.md) | A tablet that had been away for five weeks lacked its old open defects while it merged its backlog. | Two of the first five runs | Fixed, but for a tablet that missed the first rule |
 | SEASONS-2 | `COMMIT` failed with `42501`, a lack of rights, if an edited row's period had left since the statement. | Three of those | Fixed: `55000` |
 | SEASONS-3 | Rows from before a large table's first rule, and their lost updates, were then said to be written by the head office. | A case | Fixed |
 | SEASONS-4 | `siding.retire` deleted the parent of a row that its own transaction had inserted. | A case | Fixed: `25001` |
 | [SEASONS-5](bugs/seasons-5-a-depots-own-transaction-is-lost-in-a-restore.md) | After a restore, a tablet's work is held back for half of a transaction that no client made. | Tracing an old failure | Open |
+| SEASONS-6 | On a tight disk, `VACUUM FULL` beside large merges failed with `58030`, with 170 MB free. | The case of power cuts among segments | Fixed |
+
+**SEASONS-6.** An old table was still there after RocksDB's compaction of everything. Our guess is that another compaction had moved it, since it happened only with levels. The store now goes again, up to four times.
 
 **SEASONS-3.** A cell names its writer, and only a head names that writer's node. The new row is in a period where the writer has no head, so the look-up fell back on whoever had placed the cell.
 It now gets the list of authors that a moved row has. That costs depots 40 bytes a row and author, before compression. To look in the region's own heads would have cost nothing, but the store cannot tell which scope that is.

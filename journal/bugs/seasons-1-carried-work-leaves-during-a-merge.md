@@ -9,3 +9,5 @@
 **Fix.** While a tablet holds a batch back, its own regions' periods are hidden only by the merge that this lets through, as a reassigned tablet's old scopes are (`sync/src/replica/reassignment.rs`).
 
 **Tests.** `--case SEASONS-1`.
+
+**Still open.** A tablet that has yet to gain the periods merges its region's batch first. That moves a row to a period which has been cut off since, and the later period that has the row comes a round after.
