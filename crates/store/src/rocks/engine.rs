@@ -24,6 +24,7 @@ use crate::packs::backlog::{Backlog, LooseWrites};
 use crate::rocks::collected_places::CollectionNote;
 use crate::rocks::data_directory::{Folder, LIMPING};
 use crate::rocks::errors::{at_opening, from_rocksdb};
+use crate::rocks::file_list::end_of_new_files;
 use crate::rocks::health::{
     Health, bytes_in, check_room, check_room_to_flush, room_for, scratch_bytes,
 };
@@ -440,7 +441,7 @@ impl Engine {
         Ok(())
     }
 
-    /// Applies `files` atomically and durably. Where they overlap, later files win.
+    /// Applies `files` atomically and durably. Where they overlap, later files win. The caller holds the commit lock.
     pub(crate) fn ingest(&self, files: &[WrittenFile]) -> Result<()> {
         check_room(self.db.path(), 0)?;
         // RocksDB would flush too, but only after it has numbered the files. This way their numbers give a salvage their order.
@@ -452,9 +453,10 @@ impl Engine {
         let mut room = room_for(self.db.path());
         room.used += bytes_in(files.iter().map(|file| file.path.to_path_buf()));
         self.fit_files_to(room);
+        // Every flush and ingestion has ended by now, and has synced the list as far as its own edit.
         self.watermark
             .lock()
-            .begin_ingestion(&mut self.own_heads.lock());
+            .begin_ingestion(&mut self.own_heads.lock(), end_of_new_files);
         let ingested = self.change(|db| db.ingest_external_file_opts(&options, paths));
         self.pages
             .note_ranges(files.iter().map(|file| &file.changed));
@@ -465,7 +467,7 @@ impl Engine {
         for file in files {
             self.backlog.add(&file.loose);
         }
-        self.confirm(Watermark::confirm_ingestion)?;
+        self.confirm(|watermark, note| watermark.confirm_ingestion(note, end_of_new_files))?;
         self.look_at_room();
         Ok(())
     }
@@ -476,6 +478,23 @@ impl Engine {
         self.change(DB::flush)?;
         *self.wal_padding.lock() = WalPadding::default();
         Ok(())
+    }
+
+    /// Does `work` during a flush, so that their fsyncs overlap.
+    pub(crate) fn flush_during<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        if self.logged_sequence().is_none() {
+            return work();
+        }
+        std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new().name("flush".into());
+            let flush = thread.spawn_scoped(scope, || self.flush());
+            let done = work();
+            match flush {
+                Ok(flush) => flush.join().expect("a flush does not panic")?,
+                Err(_) => self.flush()?,
+            }
+            done
+        })
     }
 
     pub(crate) fn level(&self) -> Level {

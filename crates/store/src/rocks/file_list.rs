@@ -105,6 +105,16 @@ impl ListedFile {
     }
 }
 
+/// Where the last edit of a flush or an ingestion ends in `list`. Unlike a compaction's, it removes no file.
+pub(crate) fn end_of_new_files(list: &[u8]) -> Option<usize> {
+    let (ends, edits) = (ends_of_writes(list), Vec::from_iter(sound_writes(list)));
+    let only_adds = |edit: &Vec<u8>| {
+        Edit::decode(edit).is_some_and(|it| !it.added.is_empty() && it.removed.is_empty())
+    };
+    let last = edits.iter().rposition(only_adds)?;
+    (edits.len() == ends.len()).then(|| ends[last])
+}
+
 /// Takes the edit of an ingestion that failed off the list in `rows`.
 ///
 /// If the list cannot be synced, RocksDB fails the ingestion and deletes its files, although the edit may have been written.

@@ -136,6 +136,10 @@ pub(crate) fn last_copy(rows: &Path) -> Option<CopiedWrite> {
     CopiedWrite::last_in(&fs::read(rows.join(WATERMARK)).ok()?)
 }
 
+/// Tells from the bytes of the list of files how far RocksDB is sure to have synced it. The level then goes only so far, which
+/// saves an fsync.
+type SyncedEnd = fn(&[u8]) -> Option<usize>;
+
 pub(crate) struct Watermark {
     rows: PathBuf,
     level: Level,
@@ -148,7 +152,7 @@ pub(crate) struct Watermark {
 struct Files {
     own: Arc<File>,
     list: File,
-    spare_list: File,
+    spare_list: Arc<File>,
 }
 
 impl Watermark {
@@ -165,13 +169,13 @@ impl Watermark {
     /// The first `writes` to the log are on disk. This is not synced, and nothing may rest on it.
     pub(crate) fn raise(&mut self, writes: u64, note: &mut OwnHeads) {
         self.level.writes = self.level.writes.max(writes);
-        self.files = self.record(note).ok();
+        self.files = self.record(note, |_| None).ok();
     }
 
     /// The same for a write that is to be acknowledged, and so outlasts a power cut if it succeeds.
     pub(crate) fn confirm_write(&mut self, writes: u64, note: &mut OwnHeads) -> io::Result<()> {
         self.level.writes = self.level.writes.max(writes);
-        let files = self.record(note)?;
+        let files = self.record(note, |_| None)?;
         self.files.insert(files).own.sync_data()
     }
 
@@ -222,26 +226,32 @@ impl Watermark {
     }
 
     /// Files are about to be ingested.
-    pub(crate) fn begin_ingestion(&mut self, note: &mut OwnHeads) {
+    pub(crate) fn begin_ingestion(&mut self, note: &mut OwnHeads, synced_end: SyncedEnd) {
         // Otherwise the list may end with the edit of one that failed.
         if !std::mem::replace(&mut self.level.is_ingesting, true) {
-            self.raise(0, note);
+            self.files = self.record(note, synced_end).ok();
         }
     }
 
     /// Files have been ingested. Their record may be the first in a new list.
     ///
     /// Nothing in the log tells of such a commit, so these two files are its only other witnesses, and must outlast a power cut.
-    pub(crate) fn confirm_ingestion(&mut self, note: &mut OwnHeads) -> io::Result<()> {
+    pub(crate) fn confirm_ingestion(
+        &mut self,
+        note: &mut OwnHeads,
+        synced_end: SyncedEnd,
+    ) -> io::Result<()> {
         self.level.is_ingesting = false;
         self.files = None;
-        let files = self.record(note)?;
+        let files = self.record(note, synced_end)?;
+        let spare_list = self.syncer.begin(&files.spare_list);
+        let synced = self.files.insert(files).own.sync_data();
         // A salvage can tell that the copy is short of the watermark, and then does not trust it.
-        _ = files.spare_list.sync_data();
-        self.files.insert(files).own.sync_data()
+        _ = spare_list.finish();
+        synced
     }
 
-    fn record(&mut self, note: &mut OwnHeads) -> io::Result<Files> {
+    fn record(&mut self, note: &mut OwnHeads, synced_end: SyncedEnd) -> io::Result<Files> {
         let mut files = self.files.take().map_or_else(|| self.open(), Ok)?;
         let mut metadata = files.list.metadata()?;
         if may_be_deleted(&metadata) {
@@ -249,7 +259,7 @@ impl Watermark {
             files = self.open()?;
             metadata = files.list.metadata()?;
         }
-        self.follow_list(&files, metadata.len())?;
+        self.follow_list(&files, metadata.len(), synced_end)?;
         // The note comes first, since it counts as out of date if it is behind.
         note.note_level(self.level);
         files.own.write_all_at(&self.level.encode(), 0)?;
@@ -257,15 +267,21 @@ impl Watermark {
     }
 
     /// Takes in the whole writes that have been added to the list, which is `length` bytes long now.
-    fn follow_list(&mut self, files: &Files, length: u64) -> io::Result<()> {
+    fn follow_list(&mut self, files: &Files, length: u64, synced_end: SyncedEnd) -> io::Result<()> {
         if length <= self.level.list_length {
             return Ok(());
         }
         let mut list = vec![0; length as usize];
         files.list.read_exact_at(&mut list, 0)?;
-        // A compaction may have written to it and not yet synced, or not even finished its write.
-        files.list.sync_data()?;
-        let (known, end) = (self.level.list_length, sound_end(&list));
+        let end = match synced_end(&list) {
+            Some(end) => end,
+            None => {
+                // A compaction may have written to it and not yet synced, or not even finished its write.
+                files.list.sync_data()?;
+                sound_end(&list)
+            }
+        };
+        let known = self.level.list_length;
         self.level.list_length = known.max(end as u64);
         let copy = || {
             let copied = known.min(files.spare_list.metadata()?.len());
@@ -295,7 +311,7 @@ impl Watermark {
         Ok(Files {
             own: Arc::new(create(WATERMARK)?),
             list: open_to_sync(list)?,
-            spare_list: create(SPARE_LIST)?,
+            spare_list: Arc::new(create(SPARE_LIST)?),
         })
     }
 }

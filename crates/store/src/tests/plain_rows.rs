@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use siding_crdt::{
-    Cell, ColumnId, Document, Dot, HybridTimestamp, Location, Record, RowKey, ScopeId, TableId,
-    Version, WriterId,
+    Cell, ColumnId, Document, Dot, DotSet, HybridTimestamp, Location, Record, RowKey, ScopeId,
+    TableId, Version, WriterId,
 };
 
+use crate::gc::live_set::{LiveSet, Reach};
 use crate::keys::Sink;
 use crate::packs::arbitrary::documents;
 use crate::write::chunk_merger::Joiner;
@@ -47,6 +48,19 @@ fn plain(document: Document, is_whole: bool) -> Document {
     Document::from_cells(cells)
 }
 
+/// That of a sender which has collected rows of the root's writer, and perhaps this one.
+fn live_set(is_collected: bool) -> LiveSet {
+    let (mut reach, mut gone) = (Reach::default(), DotSet::default());
+    (reach.head, reach.horizon.position) = (9, 9);
+    gone.insert_range((SCOPE, WriterId(1)), u64::from(!is_collected), 9);
+    LiveSet::all_but(
+        SCOPE,
+        [(WriterId(1), reach)].into(),
+        &gone,
+        Default::default(),
+    )
+}
+
 #[derive(Debug, Default, PartialEq)]
 struct Keys(BTreeSet<(Vec<u8>, Option<Vec<u8>>)>);
 
@@ -65,10 +79,7 @@ fn the_short_way_gives_a_plain_row_what_the_long_way_does() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path(), Options::default(), Arc::new(Unindexed)).unwrap();
     let (basis, table) = (store.snapshot(), TableId::FIRST_USER);
-    let (plan, key) = (
-        Plan::keeping(&basis),
-        RowKey::new(table, store.new_row_id(table, SCOPE)),
-    );
+    let key = RowKey::new(table, store.new_row_id(table, SCOPE));
     let written = |write: &dyn Fn(&mut Rewriter<Keys>)| {
         let mut out = Rewriter::new(Keys::default(), basis.fleet(), None);
         write(&mut out);
@@ -76,7 +87,9 @@ fn the_short_way_gives_a_plain_row_what_the_long_way_does() {
         totals.write(&mut keys);
         keys
     };
-    proptest!(|(old in prop::option::of(documents()), change in documents())| {
+    proptest!(|(old in prop::option::of(documents()), change in documents(), is_collected in any::<Option<bool>>())| {
+        let mut plan = Plan::keeping(&basis);
+        plan.live_sets.extend(is_collected.map(live_set));
         let change = plain(change, old.is_none());
         let old = old.map(|old| plain(old, true)).unwrap_or_default();
         let writers = crate::moves::authors::NewWriters::new(store.writers()[0]);

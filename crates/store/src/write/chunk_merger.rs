@@ -10,6 +10,7 @@ use siding_crdt::{Document, RowKey, ScopeId, ScopeSet, Version};
 use siding_disk::Result;
 
 use crate::gc::forget::without_hidden;
+use crate::gc::live_set::spare_plain_row;
 use crate::gc::sieve::Sieve;
 use crate::input::changes::{Chunk, stamp, value_bytes};
 use crate::moves::authors::NewWriters;
@@ -135,7 +136,7 @@ pub(crate) struct Joiner<'a> {
     shown: ScopeSet,
     shows_again: bool,
     gains_scopes: bool,
-    /// Whether the plan itself can change a row of a scope that is shown.
+    /// Whether the plan itself, apart from its live sets, can change a row of a scope that is shown.
     alters_rows: bool,
     to_redo: BTreeSet<ScopeId>,
     writers: NewWriters,
@@ -151,7 +152,7 @@ impl<'a> Joiner<'a> {
         let mut sieve = Sieve::new(basis, plan.mends, plan.drafted_at.as_ref());
         sieve.live_sets = &plan.live_sets;
         let shows_again = !basis.hidden_scopes().is_subset(&plan.hidden);
-        let is_quiet = plan.hidden.is_empty() && plan.lost.is_empty() && plan.live_sets.is_empty();
+        let is_quiet = plan.hidden.is_empty() && plan.lost.is_empty();
         Self {
             plan,
             basis,
@@ -195,7 +196,16 @@ impl<'a> Joiner<'a> {
     fn only_joins(&mut self, key: RowKey, old: &Document, change: &Document) -> Result<bool> {
         let scope = self.sieve.scope_of_plain_news(key, old, change)?;
         let is_shown = scope.is_some_and(|scope| self.shown.contains(scope));
-        Ok(!self.alters_rows && is_shown && !self.comes_into_sight(old))
+        let is_left_alone = !self.alters_rows && is_shown && self.outlives_live_sets(old, change);
+        Ok(is_left_alone && !self.comes_into_sight(old))
+    }
+
+    /// Whether the plain row that `change` makes of `old` is one that no sender has collected.
+    #[inline]
+    fn outlives_live_sets(&self, old: &Document, change: &Document) -> bool {
+        let live_sets = &self.plan.live_sets;
+        let root = || old.plain_root().or_else(|| change.plain_root());
+        live_sets.is_empty() || root().is_some_and(|root| spare_plain_row(live_sets, root))
     }
 
     /// Whether the stored `row` had left for a scope that the plan gains.
