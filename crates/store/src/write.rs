@@ -20,6 +20,7 @@
 pub(crate) mod chunk_merger;
 mod derivation;
 pub(crate) mod group;
+pub(crate) mod head_start;
 pub(crate) mod layering;
 pub(crate) mod merge;
 pub(crate) mod pipeline;

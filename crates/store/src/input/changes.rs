@@ -1,10 +1,12 @@
 //! Changes to rows that wait to be applied: in a list while they are few, sorted on disk once they are many.
 
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 
 use siding_crdt::bytes::Reader;
 use siding_crdt::{Document, Record, RowId, RowKey, TableId, Version};
 use siding_disk::Result;
+use smallvec::SmallVec;
 
 use crate::keys::Sink;
 use crate::read::snapshot::{Cursor, row_key};
@@ -21,6 +23,11 @@ pub(crate) type ChangeList = Vec<(RowKey, Document)>;
 
 type ChangedRows<'a> = Box<dyn Iterator<Item = Result<(RowKey, Document)>> + 'a>;
 
+/// Hears of each change as it goes to be sorted.
+pub(crate) trait Listener: Any + Send + Sync {
+    fn hear(&mut self, key: RowKey, record: &[u8]);
+}
+
 pub(crate) struct Changes {
     /// All of the changes, or `None` once they are in the sorter.
     listed: Option<ChangeList>,
@@ -31,6 +38,7 @@ pub(crate) struct Changes {
     /// Of their values.
     pub(crate) bytes: usize,
     pub(crate) tables: BTreeSet<TableId>,
+    pub(crate) listener: Option<Box<dyn Listener>>,
 }
 
 impl Changes {
@@ -48,6 +56,7 @@ impl Changes {
             count: 0,
             bytes: 0,
             tables: BTreeSet::new(),
+            listener: None,
         }
     }
 
@@ -112,6 +121,23 @@ impl Changes {
         })))
     }
 
+    /// It has heard of every change by then.
+    pub(crate) fn take_listener(&mut self) -> Option<Box<dyn Listener>> {
+        self.stop_listing();
+        self.listener.take()
+    }
+
+    /// Has another's `listener` hear of every change.
+    pub(crate) fn repeat_to(&mut self, listener: &mut dyn Listener) -> Result<()> {
+        self.stop_listing();
+        let mut merge = Merge::new(self.sorter.runs()?, &[], None)?;
+        while let Some((key, record)) = merge.peek() {
+            listener.hear(row_key(key)?, record.unwrap_or_default());
+            merge.skip()?;
+        }
+        Ok(())
+    }
+
     /// See [`Sorter::set_aside`].
     pub(crate) fn set_aside(&mut self) -> Result<()> {
         self.sorter.set_aside()
@@ -138,6 +164,9 @@ impl Changes {
         self.buffer.clear();
         change.encode(&mut self.buffer);
         self.sorter.put(&key.to_bytes(), &self.buffer);
+        if let Some(listener) = &mut self.listener {
+            listener.hear(key, &self.buffer);
+        }
     }
 }
 
@@ -161,9 +190,22 @@ pub(crate) fn stamp(change: &mut Document, version: Version) {
 }
 
 /// Some rows' keys and encoded documents, in key order. Threads take turns to cut chunks and decode them side by side.
+#[derive(Default)]
 pub(crate) struct Chunk(Vec<u8>);
 
 impl Chunk {
+    /// Rows that are added like this may be in any order, and are then only for [`Self::unjoined`].
+    pub(crate) fn push(&mut self, key: RowKey, record: &[u8]) {
+        if self.0.is_empty() {
+            self.0.reserve(CHUNK_BYTES + CHUNK_BYTES / 4);
+        }
+        put_entry(&mut self.0, (&key.to_bytes(), Some(record)));
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.0.len() >= CHUNK_BYTES
+    }
+
     /// Cuts `merge` into chunks. All changes to one row are in one chunk.
     pub(crate) fn cut(mut merge: Merge<'_>) -> impl Iterator<Item = Result<Self>> + Send {
         let mut next = move || {
@@ -218,6 +260,16 @@ impl Chunk {
     pub(crate) fn unjoined(&self) -> impl Iterator<Item = Result<(RowKey, Document)>> {
         self.entries()
             .map(|(key, record)| Ok((row_key(key)?, Document::decode(record.unwrap_or_default())?)))
+    }
+
+    /// The encodings of each row's changes.
+    pub(crate) fn records_by_row(&self) -> impl Iterator<Item = SmallVec<[&[u8]; 4]>> {
+        let mut entries = self.entries().peekable();
+        std::iter::from_fn(move || {
+            let key = entries.peek()?.0;
+            let of_row = std::iter::from_fn(|| entries.next_if(|(next, _)| *next == key));
+            Some(of_row.map(|(_, it)| it.unwrap_or_default()).collect())
+        })
     }
 
     /// One document for each row: the join of all that the chunk has for it. Each is decoded when its turn comes.

@@ -18,6 +18,7 @@ use crate::size::Size;
 use crate::sort::run::Run;
 use crate::store::Store;
 use crate::store::upkeep::Upkeep;
+use crate::write::head_start::HeadStart;
 use crate::write::merge::Publisher;
 use crate::write::revisits::{apply_live_sets, hide, rows_gone_to, show_again};
 
@@ -78,6 +79,15 @@ impl Store {
         }
     }
 
+    /// The same for a sender whose schema may be used before its rights are judged. If this is the store's first copy, spare
+    /// cores then do much of the merge's work while the batch fills.
+    pub fn trusted_batch(&self) -> Batch {
+        let mut batch = self.batch();
+        let head_start = HeadStart::new(&self.shared, self.next_note_number());
+        batch.changes.listener = head_start.map(|it| Box::new(it) as _);
+        batch
+    }
+
     /// Merges peers' changes. Returns once they are on disk and visible, all at once and with their index entries.
     /// It takes no row lock, and a small publication does not wait for a large one, unless the rows that it
     /// touches here turn out to be many or huge.
@@ -86,6 +96,11 @@ impl Store {
         let began = Instant::now();
         let first_note = self.next_note_number();
         let _running = self.running_merges.enter(began, self.snapshot().sequence());
+        let batches = publication.batches.iter();
+        let head_starts = batches.filter_map(|it| Some(HeadStart::of(&it.changes)?.began));
+        let (began, first_note) = head_starts.fold((began, first_note), |all, one| {
+            (all.0.min(one.0), all.1.min(one.1))
+        });
         let mut returned = self.returned_heads(&publication)?;
         let returns_own_writes = !returned.is_empty();
         if publication.is_backup {
@@ -146,6 +161,7 @@ impl Store {
         self.provide_loose_filter(incoming.count);
         let tables = incoming.tables();
         let hides_the_same = incoming.hides_the_same();
+        let head_start = HeadStart::take_from(&mut incoming.changes)?;
         let mut runs = self.sort(incoming.changes, incoming.count)?;
         let _in_burst = (incoming.count >= BURST_ROWS).then(|| {
             let compaction = &shared.deferred_compaction;
@@ -157,6 +173,7 @@ impl Store {
             Publisher::begin(&self.pipeline, Size::Large)
         };
 
+        publisher.head_start = head_start;
         let staged = &mut publisher.staged;
         runs.extend(show_again(shared, staged, &incoming.shown_again)?);
         runs.extend(hide(shared, staged, &incoming.hides)?);

@@ -13,6 +13,7 @@ use crate::gc::forget::without_hidden;
 use crate::gc::live_set::spare_plain_row;
 use crate::gc::sieve::Sieve;
 use crate::input::changes::{Chunk, stamp, value_bytes};
+use crate::keys::{self, Sink};
 use crate::moves::authors::NewWriters;
 use crate::moves::borders::arrivals::home_of_moved;
 use crate::moves::follow::{Follow, parent_has_wandered};
@@ -20,6 +21,7 @@ use crate::moves::forwarding::{Sources, has_wandered, is_dragged_away, sources_o
 use crate::moves::gaining::has_gone_to;
 use crate::read::lookup::DocumentReader;
 use crate::read::snapshot::Snapshot;
+use crate::write::head_start::is_derived;
 use crate::write::placer::{Placer, needs_place};
 use crate::write::rewrite::Rewriter;
 use crate::write::settle::Settler;
@@ -37,6 +39,7 @@ pub(crate) struct ChunkMerger<'a, 'p> {
     placer: &'a Mutex<&'p mut Placer>,
     /// What cells without a version are given.
     version: Version,
+    has_head_start: bool,
     pub(crate) out: Rewriter<'p, Spool>,
     pub(crate) to_follow: Follow,
 }
@@ -55,6 +58,7 @@ impl<'a, 'p> ChunkMerger<'a, 'p> {
             stored: DocumentReader::new(&staged.basis),
             placer,
             version,
+            has_head_start: staged.has_head_start,
             out,
             to_follow: Follow::default(),
         }
@@ -63,8 +67,14 @@ impl<'a, 'p> ChunkMerger<'a, 'p> {
     pub(crate) fn merge(&mut self, chunk: &Chunk) -> Result<()> {
         let stored = self.stored.documents(&chunk.keys()?)?;
         let (mut unplaced, mut bytes) = (Vec::new(), 0);
+        let mut records = self.has_head_start.then(|| chunk.records_by_row());
         for (row, old) in chunk.rows_with_records().zip(stored) {
             let ((key, mut change, record), old) = (row?, old?);
+            if let Some(records) = records.as_mut().and_then(Iterator::next)
+                && self.complete_head_start(key, &change, &records)?
+            {
+                continue;
+            }
             if self.version != Version::PENDING {
                 stamp(&mut change, self.version);
             } else if let Some(record) = record
@@ -97,6 +107,38 @@ impl<'a, 'p> ChunkMerger<'a, 'p> {
             }
         }
         self.place(unplaced)
+    }
+
+    /// Writes a new row whose insert the head start has derived, and tells whether it has. For any other it takes back what
+    /// was derived, so that the row can be written from nothing. `change` is the join of the `records`.
+    fn complete_head_start(
+        &mut self,
+        key: RowKey,
+        change: &Document,
+        records: &[&[u8]],
+    ) -> Result<bool> {
+        let (schema, empty) = (&*self.joiner.plan.schema, Document::EMPTY);
+        let is_as_it_came = self.joiner.is_stored_as_it_came(key, empty, change)?;
+        if is_as_it_came
+            && let [record] = records
+            && is_derived(key, change)
+        {
+            self.out.sink.put(&keys::row(keys::DOCUMENT, key), record);
+            return self.note_location(key, change).map(|()| true);
+        }
+        let mut derived = Vec::new();
+        for record in records {
+            derived.extend(Some(Document::decode(record)?).filter(|it| is_derived(key, it)));
+        }
+        if is_as_it_came && let [insert] = &derived[..] {
+            self.out.document(key, empty, change);
+            self.out.all_but_document(schema, key, insert, change);
+            return self.note_location(key, change).map(|()| true);
+        }
+        for insert in &derived {
+            self.out.all_but_document(schema, key, insert, empty);
+        }
+        Ok(false)
     }
 
     /// One turn at the placer for all of `rows` gives neighbouring rows neighbouring positions, which are cheap to send.

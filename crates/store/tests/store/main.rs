@@ -5,6 +5,7 @@ mod clocks;
 mod commits;
 mod cuts;
 mod damage;
+mod first_copies;
 mod history;
 mod late_writes;
 mod layers;

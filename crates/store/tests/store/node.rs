@@ -248,7 +248,7 @@ impl Node {
 
     pub fn fetch(&self, peer: &Self) -> Publication {
         let (ours, theirs) = (self.store.snapshot(), peer.store.snapshot());
-        let (mut batch, mut heads) = (self.store.batch(), VersionVector::new());
+        let (mut batch, mut heads) = (self.store.trusted_batch(), VersionVector::new());
         for scope in theirs
             .scopes()
             .unwrap()

@@ -176,6 +176,14 @@ impl Payload {
         }
     }
 
+    /// The same for a depot's batch, which may be [given a head start](Store::trusted_batch).
+    pub(crate) fn from_depot(store: &Store) -> Self {
+        Self {
+            items: Some(store.trusted_batch()),
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn has_file(&self) -> bool {
         self.file.is_some()
     }
