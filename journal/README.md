@@ -19,6 +19,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [What a resync costs besides storing rows](merge-flat.md)
 - [Small commits](small-commits.md)
 - [One large COPY, and enrolment](copy.md)
+- [First copies, and a merge's fsyncs](first-copies.md)
 
 ## Rows and storage
 

@@ -5,6 +5,7 @@ pub(crate) mod blob_index;
 pub(crate) mod cached;
 pub(crate) mod children;
 pub(crate) mod departures;
+pub(crate) mod finder;
 pub(crate) mod lookup;
 pub(crate) mod loose;
 pub(crate) mod merged_rows;

@@ -23,6 +23,17 @@ impl Snapshot {
             let is_marker = *loose == *MARKER && row.table >= TableId::FIRST_USER;
             return Ok((!is_marker).then(|| read(StoredRow::Loose(Record(&loose)))));
         }
+        self.read_row_of_layers(row, probe, read)
+    }
+
+    /// The same for a row that has no loose key.
+    #[inline]
+    pub(crate) fn read_row_of_layers<T>(
+        &self,
+        row: RowKey,
+        probe: &mut Probe,
+        read: impl FnOnce(StoredRow<'_>) -> T,
+    ) -> Result<Option<T>> {
         let stored = probe.visible(self.layers(), row);
         Ok(stored.map_err(|error| self.engine().note(error))?.map(read))
     }

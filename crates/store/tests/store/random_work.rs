@@ -4,6 +4,7 @@
 //! A seed fixes every id and stamp, unless threads share a commit. So most of the digests that `--nocapture` prints also
 //! compare two builds of the store.
 
+use std::cell::RefCell;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use rand::prelude::*;
@@ -14,6 +15,10 @@ use crate::node::*;
 const TABLES: [TableId; 2] = [TABLE, TableId(101)];
 const SCOPES: [ScopeId; 3] = [ScopeId::GLOBAL, ScopeId(7), ScopeId(8)];
 const TEXT: ColumnId = ColumnId(30);
+
+thread_local! {
+    static FINDER: RefCell<RowFinder> = RefCell::default();
+}
 
 #[derive(PartialEq)]
 pub struct Contents {
@@ -31,6 +36,10 @@ impl Contents {
         for ((key, scanned), found) in documents.iter().zip(together) {
             assert_eq!(*scanned, found);
             assert_eq!(*scanned, snapshot.document(*key).unwrap());
+            // One finder serves all snapshots of all nodes.
+            let bytes = |record: Record| record.0.to_vec();
+            let found = FINDER.with_borrow_mut(|it| it.with_row(snapshot, *key, bytes));
+            assert_eq!(found.unwrap(), snapshot.with_row(*key, bytes).unwrap());
         }
         let entries = snapshot.entries(&[], None, Direction::Forward);
         let entries = entries.decoded(|key, value| Ok((key.to_vec(), value.to_vec())));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use siding_store::{Cell, RowId, RowKey, Store, TableId};
+use siding_store::{Cell, Record, RowFinder, RowId, RowKey, Store, TableId};
 use siding_values::{Result, Value};
 
 use super::doubts::is_in_doubt;
@@ -58,6 +58,8 @@ pub(crate) struct Reader {
     pub shows_hidden_rows: std::sync::atomic::AtomicBool,
     /// Those that have checked a key and can do so again, which a bulk load does for every row.
     pub spare_readers: Mutex<VecDeque<Box<siding_store::Reader>>>,
+    /// For the rows that are locked, which a large statement takes in order.
+    pub finder: Mutex<RowFinder>,
     /// For each table, the oldest snapshot in which the transaction has read or written it.
     pub first_uses: Mutex<BTreeMap<Oid, siding_store::Snapshot>>,
     /// The tables of which it has begun to read all rows.
@@ -377,10 +379,14 @@ impl Snapshot {
         match self.own_write(table, row) {
             Some(write) => self.written_row(table, &write),
             None if !self.has_stored_rows(table) || !table.admits(row) => Ok(None),
-            None => self
-                .stored
-                .with_row(table.key(row), |record| RowVersion::stored(record.0.into()))
-                .map_err(from_store),
+            None => {
+                let (key, read) = (table.key(row), |it: Record| RowVersion::stored(it.0.into()));
+                let found = match self.reader.finder.try_lock() {
+                    Some(mut finder) => finder.with_row(&self.stored, key, read),
+                    None => self.stored.with_row(key, read),
+                };
+                found.map_err(from_store)
+            }
         }
     }
 
