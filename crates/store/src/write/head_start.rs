@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use siding_crdt::{Document, RowKey, ScopeId, TableId};
 use siding_disk::{Result, STACK_BYTES};
 
+use crate::input::batch::Publication;
 use crate::input::changes::{ChangeList, Changes, Chunk, Listener, join_rows};
 use crate::input::evolution::evolve;
 use crate::read::schema::Schema;
@@ -61,7 +62,7 @@ fn is_empty(snapshot: &Snapshot) -> bool {
 pub(crate) struct HeadStart {
     shared: Arc<Shared>,
     /// When it began, and the lowest number that its notes can have.
-    pub(crate) began: (Instant, u64),
+    began: (Instant, u64),
     /// That of the empty store.
     first_schema: Arc<dyn Schema>,
     /// Those that came before the first insert that it derived.
@@ -88,9 +89,12 @@ impl HeadStart {
         })
     }
 
-    pub(crate) fn of(changes: &Changes) -> Option<&Self> {
-        let listener: &dyn Any = changes.listener.as_deref()?;
-        listener.downcast_ref()
+    /// When the first of those in `publication` began, and the lowest number that their notes can have.
+    pub(crate) fn earliest(publication: &Publication) -> Option<(Instant, u64)> {
+        let listeners = publication.batches.iter().flat_map(|it| &it.changes.listener);
+        let head_starts = listeners.filter_map(|it| (&**it as &dyn Any).downcast_ref::<Self>());
+        let starts = head_starts.map(|it| it.began);
+        starts.reduce(|one, other| (one.0.min(other.0), one.1.min(other.1)))
     }
 
     /// Takes that of the largest of `batches`, and has it derive the inserts of the others too.
