@@ -21,7 +21,12 @@ So even with no core idle it would take 12 s, and one stood idle for half of the
 | Write a layer and files for each wave of plain inserts, and merge the rest at the end | Reasoned. Only the last wave is left at the end. But dozens of layers and files must then be rewritten, and every later row be looked for in them. |
 | **Derive the keys of each plain insert as it comes, and have the merge write the difference** | Chosen (`write/head_start.rs`). The merge still joins every row, so the rows cannot differ, and it can ignore the whole. |
 
-RESULTS
+| `enrol`, alternating | before | after |
+| --- | --- | --- |
+| seconds | 17.2, 19.3, 19.0, 19.6 | 14.1, 16.4, 17.0, 15.5 |
+| the tablet's CPU, s | 24.5, 27.7, 28.3, 28.7 | 25.8, 30.1, 30.0, 27.7 |
+
+**The target is missed.** Both cores are now busy throughout, so only less CPU can gain more. The merge after the last byte fell from 8.4 s to 3.7 in the first pair.
 
 It costs one more decoding of each row, and so gains nothing on a tablet whose cores are all busy. It leaves out the global scope, since the schema is not whole until that has come.
 
@@ -44,7 +49,7 @@ A merge that brought any live set sent every row the long way. That is each firs
 
 A commit that waits for all of that then makes two fsyncs of its own, since the log is new.
 
-FSYNC
+In one pair of full-size runs of `return --weak --fsync-ms 30` under `strace`, the lock was held for 480 ms before, and for 364 with all but the third change. The second run was stopped before its checks.
 
 | what lost | why |
 | --- | --- |
@@ -53,3 +58,10 @@ FSYNC
 | Answer a commit once it is on disk, and show it after the merge | Reasoned. The client's next statement would wait instead. |
 
 With index entries and items in segments too, a merge would end with one write to the log.
+
+## Large updates and deletes
+
+**Problem.** A statement that locks a row reads it again. Each such read asked RocksDB for a loose key, and then fetched and checked the row's whole group of 64. That was 1.8 of the 6.3 s of CPU in deleting half of 500,000 rows.
+
+A transaction now keeps the last group, and one seek tells how far there is no loose key (`read/finder.rs`). That read fell from 7 µs to 0.4 in the profile of an update. In one pair of runs the delete took 2.3 s against 4.1,
+and the update 4.5 against 4.7, while statements that it does not touch differed by a third. The rest of these profiles is flat. `TRUNCATE` still takes 8 µs a row, since it writes each a tombstone and an entry in the history.

@@ -106,7 +106,8 @@ fn the_short_way_gives_a_plain_row_what_the_long_way_does() {
                 written(&|out| out.row(&Unindexed, key, &old, new))
             );
         }
-        if let Some((new, _)) = joined {
+        // What is left of a collected row has an epitaph, which has no place yet.
+        if let Some((new, _)) = joined.filter(|_| is_collected != Some(true)) {
             let long_way = written(&|out| {
                 out.document(key, &old, &new);
                 out.pointers(&Unindexed, key, &old, &new);

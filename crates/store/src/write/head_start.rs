@@ -91,7 +91,10 @@ impl HeadStart {
 
     /// When the first of those in `publication` began, and the lowest number that their notes can have.
     pub(crate) fn earliest(publication: &Publication) -> Option<(Instant, u64)> {
-        let listeners = publication.batches.iter().flat_map(|it| &it.changes.listener);
+        let listeners = publication
+            .batches
+            .iter()
+            .flat_map(|it| &it.changes.listener);
         let head_starts = listeners.filter_map(|it| (&**it as &dyn Any).downcast_ref::<Self>());
         let starts = head_starts.map(|it| it.began);
         starts.reduce(|one, other| (one.0.min(other.0), one.1.min(other.1)))
