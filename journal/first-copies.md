@@ -49,7 +49,7 @@ A merge that brought any live set sent every row the long way. That is each firs
 
 A commit that waits for all of that then makes two fsyncs of its own, since the log is new.
 
-In one pair of full-size runs of `return --weak --fsync-ms 30` under `strace`, the lock was held for 480 ms before, and for 364 with all but the third change. The second run was stopped before its checks.
+In `return --scale 0.25 --weak --fsync-ms 30`, side by side, the slowest commit took 505 ms before and 314 after. In one pair of full-size runs under `strace`, the lock was held for 480 ms before, and for 364 with all but the third change. The second run was stopped before its checks.
 
 | what lost | why |
 | --- | --- |
