@@ -22,6 +22,7 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [Counting a merge's work](merge-work.md)
 - [Small commits](small-commits.md)
 - [One large COPY, and enrolment](copy.md)
+- [First copies, and a merge's fsyncs](first-copies.md)
 
 ## Rows and storage
 
