@@ -44,6 +44,7 @@ impl Location {
         CellValue::from_buf_and_len(bytes, length + 8)
     }
 
+    #[inline]
     pub fn decode(value: &[u8]) -> Option<Self> {
         let (rest, scope) = value.split_last_chunk()?;
         let parent = if rest.is_empty() {
