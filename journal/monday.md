@@ -81,3 +81,26 @@ One run of `monday --seed 5 --scale 0.1 --regions-each 2 --tablets-each 15 --tab
 
 A floor includes the bytes that crossed before the crew's last link-up. Work showed on a second live depot within 2 s of the first, and the dead depot's regions had two copies 11 s after `absent_after`.
 Tablets that named two depots sent 1.35 rows for each that they had changed, and those that named one 1.45. The head office caught up at 44,000 rows a second, with 23 µs of CPU for each.
+
+## With ageing, weak tablets and two releases
+
+`--ageing` gives 14 tables a retention rule and dates the rows over four weeks, so that they lie in periods. No period closes during a run, so this measures what periods cost a resync, and not the drops.
+The lab cannot yet time a tablet of 0.6.0 that delivers and is then upgraded in a fleet with ageing. `--previous` mixes the releases without ageing.
+
+**A wrong first workload.** The crews at first edited the columns by which rows age, as they edit any other. Each such edit moves a row and its children to another period, and popular rows have hundreds of children.
+In one small run each (`week-end --tablets 30 --regions 1 --scale 0.1 --table-scale 0.02`):
+
+| | no ageing | ageing | ageing, and times are edited |
+| --- | --- | --- | --- |
+| The slowest tablet, s | 3.6; 4.1 | 5.0 | 9.6 |
+| kB down to it | 844 | 1,021 | 1,827 |
+| Its µs a row: until visible; until quiet | 28; 31 | 35; 40 | 80; 208 |
+
+The crews now leave those columns alone. An application that does reschedule much of its work pays the last column, mostly for keeping the moves' borders.
+
+**A tablet of two regions could not join.** In the first wide run, 2,850 tablets enrolled in under two minutes. The 150 whose second region is at another depot took over 20 on their machine, and one had used ten minutes of CPU when we stopped.
+We first took that for a bad machine, since every twentieth tablet happened to be on the slowest one.
+
+Such a tablet holds its first batch back until the other depot's arrives. For each dependency that was not yet met, each candidate group of batches reviewed the whole arriving membership, in case it had a release.
+That is three signatures for each of 3,040 nodes, again for every group and every judgement, and it was 60% of the profile. It now looks whether a batch has the release's row at all.
+With 1,500 tablets, the machine with all 75 of that kind then enrolled its 150 in 113 s, and the others in 53. We did not run the old program at that size, or without ageing.
