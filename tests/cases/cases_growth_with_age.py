@@ -135,7 +135,7 @@ def add_periods(office, weeks, regions):
 @by_hand("it compares times")
 @case("stuck")
 def five_years_of_periods_do_not_slow_the_head_office(f):
-    """The regional depot has a quarter's periods of two regions throughout. The head office's own clients have written every period."""
+    """The regional depot holds 13 periods of each of two regions in both halves. The head office's own clients have written every period."""
     office = f.add("office")
     office.run(["CREATE TABLE t (id int PRIMARY KEY, region int NOT NULL, at timestamptz, v int)", SCOPED, "SELECT siding.set_retention('t', '5 years', 'at')"])
     add_periods(office, [0], range(375))

@@ -21,7 +21,9 @@ use crate::reconcile::sets::{ALL_WRITERS, ItemSet, SharedSnapshot, is_within};
 /// The time between audits while a node changes, and while it does not.
 const PERIOD: Duration = Duration::from_secs(15);
 const IDLE_PERIOD: Duration = Duration::from_secs(600);
-/// The same after a repair on any link. What that brought is behind the heads, so it reaches each
+/// An audit reads two keys for each scope, and a head office has 100,000. So it waits a [`PERIOD`] for each so many, up to the idle one.
+const SCOPES_FOR_EACH_PERIOD: usize = 2048;
+/// The time after a repair on any link. What that brought is behind the heads, so it reaches each
 /// further node only by another repair.
 const PERIOD_AFTER_REPAIR: Duration = Duration::from_secs(3);
 /// One audit in this many has fingerprints of each scope, so that a busy scope does not keep a
@@ -42,6 +44,8 @@ pub(crate) struct Audit {
     /// When the dialler sends the next one.
     pub due: Option<Instant>,
     sent: u64,
+    /// How many the last one had, of either side.
+    scope_count: usize,
     /// When the last was sent, what it said, and the count of repairs then.
     told: Option<(Instant, (Fingerprints, u64))>,
     /// The peer's last audit, and when it is looked at again.
@@ -76,8 +80,13 @@ impl Audit {
     }
 
     pub(crate) fn postpone(&mut self, now: Instant) {
-        self.due = Some(now + PERIOD);
+        self.due = Some(now + self.period());
         self.last_at = Some(now);
+    }
+
+    fn period(&self) -> Duration {
+        let periods = (self.scope_count / SCOPES_FOR_EACH_PERIOD).max(1);
+        IDLE_PERIOD.min(PERIOD.saturating_mul(periods as u32))
     }
 
     /// Brings the next audit, or the next look at the peer's, forward if this node has changed.
@@ -89,7 +98,7 @@ impl Audit {
         let period = if self.covered.is_some() && node_repairs > self.node_repairs_covered {
             PERIOD_AFTER_REPAIR
         } else {
-            PERIOD
+            self.period()
         };
         let Some(next) = self.last_at.map(|last| last + period) else {
             return;
@@ -134,6 +143,7 @@ impl Audit {
         }
         self.cover(&snapshot);
         let shared = SharedSnapshot::new(snapshot, &scopes)?;
+        self.scope_count = shared.scopes.len();
         let whole = fingerprints(&shared.snapshot, &shared.scopes)?;
         // The store also changes in ways that are this node's own business.
         if let Some((sent_at, told)) = self.told
@@ -175,6 +185,7 @@ impl Audit {
             return Ok(None);
         }
         let mut shared = SharedSnapshot::new(snapshot, &audited)?;
+        self.scope_count = shared.scopes.len();
         let is_damaged =
             |ours: Fingerprints, theirs: Fingerprints| ours.heads == theirs.heads && ours != theirs;
         if !is_damaged(fingerprints(&shared.snapshot, &shared.scopes)?, whole) {
