@@ -39,7 +39,7 @@ pub(crate) struct Authority {
     foreseen_grants: Mutex<HashMap<NodeId, Rights>>,
     depot_news: Mutex<Arc<DepotNews>>,
     pub leaving: Leaving,
-    /// Whether the node had caught up at the last review.
+    /// False if logins were waiting for a copy at the last review.
     pub is_serving: AtomicBool,
     cache: Mutex<Cache>,
     /// As of the last call of [`Authority::may_have_changed`].

@@ -217,6 +217,12 @@ impl CatchUp {
         self.state.lock().waiting.clone()
     }
 
+    /// Whether logins wait until this node has all of its scopes. Those of one that only asks its peers may come at any moment.
+    pub fn awaits_copy(&self) -> bool {
+        let state = self.state.lock();
+        state.waiting.is_some() && (!state.has_first_copy || state.saved.behind || state.is_from_backup)
+    }
+
     /// A lost folder may have acknowledged writes that only `peer` now has.
     pub fn note_strict_caller(&self, peer: NodeId) {
         let mut state = self.state.lock();
