@@ -10,4 +10,5 @@
 
 **Tests.** `--case SEASONS-1`.
 
-**Still open.** A tablet that has yet to gain the periods merges its region's batch first. That moves a row to a period which has been cut off since, and the later period that has the row comes a round after.
+**A second form.** A tablet that had yet to gain the periods merged its region's batch first, and got the rows a round later. A dependency in such a period did not count while logins were waiting, which was meant for first copies.
+But a tablet that has just started waits only for its peer's first word. The exception is now for nodes that wait for a whole copy.

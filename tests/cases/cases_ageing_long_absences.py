@@ -1,7 +1,7 @@
 """What a tablet's application sees at the moment when periods leave."""
 import psycopg
 from cases_ageing_open_work import RULES, SCHEMA, work
-from rig import Profile, answer, case, connect, expected_failure, until
+from rig import Profile, answer, case, connect, until
 from steps_ageing import Calendar
 from steps_sync import leave
 
@@ -63,7 +63,6 @@ def an_edit_that_outlasts_its_period_is_refused_as_one_of_a_closed_row(f):
             f.expect(error.sqlstate == "55000", f"refusal: {error.sqlstate} {error}")
 
 
-@expected_failure
 @case("wrong", "SEASONS-1")
 def open_work_stays_on_a_tablet_that_is_upgraded_weeks_after_the_first_rule(f):
     clock = Calendar(f)
