@@ -19,8 +19,10 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [Compaction in a burst, and a short way for plain rows](merge-bursts.md)
 - [Removing passes from a merge](merge-passes.md)
 - [What a resync costs besides storing rows](merge-flat.md)
+- [Counting a merge's work](merge-work.md)
 - [Small commits](small-commits.md)
 - [One large COPY, and enrolment](copy.md)
+- [First copies, and a merge's fsyncs](first-copies.md)
 
 ## Rows and storage
 
