@@ -220,7 +220,8 @@ impl CatchUp {
     /// Whether logins wait until this node has all of its scopes. Those of one that only asks its peers may come at any moment.
     pub fn awaits_copy(&self) -> bool {
         let state = self.state.lock();
-        state.waiting.is_some() && (!state.has_first_copy || state.saved.behind || state.is_from_backup)
+        state.waiting.is_some()
+            && (!state.has_first_copy || state.saved.behind || state.is_from_backup)
     }
 
     /// A lost folder may have acknowledged writes that only `peer` now has.
