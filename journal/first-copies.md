@@ -65,3 +65,10 @@ With index entries and items in segments too, a merge would end with one write t
 
 A transaction now keeps the last group, and one seek tells how far there is no loose key (`read/finder.rs`). That read fell from 7 µs to 0.4 in the profile of an update. In one pair of runs the delete took 2.3 s against 4.1,
 and the update 4.5 against 4.7, while statements that it does not touch differed by a third. The rest of these profiles is flat. `TRUNCATE` still takes 8 µs a row, since it writes each a tombstone and an entry in the history.
+
+## Looked at, and left
+
+- **One tablet's return.** `week-end --tablets 1 --table-scale 0.1` took 7.7 s on four cores, and 8.0 and 8.3 with two for each node, against a link floor of 6.0. Nothing was changed. By reading, the waits are still those of
+  [return.md](return.md): 0.4 s on average for the next probe, three round trips, slow start, and the last flight and merge. Skipping the probe when the system reports a new link would save one round trip, but not in the lab, whose links report nothing.
+- **[SYNC-10](bugs/sync-10-live-sets-outgrew-a-frame.md).** A transfer resumes at a cursor, and the frames of a live set all have the same one. Counting them in the cursor changes the protocol and the staged files, so it is no small rule.
+- **A first copy with updated rows was checked, and not timed.** With a third of its rows updated, and others moved and deleted, a new tablet and a new depot agreed with their source and passed `siding.check()`. The gain of the rule for live sets was not timed either.
