@@ -121,9 +121,7 @@ def regional_depot_gets_from_the_head_office_what_its_tablet_has_lost(f):
     f.agree([office, damaged], [COUNT])
 
 
-@expected_failure
-@case("wrong", "SYNC-312")
-def full_depot_waits_for_a_mate_that_has_what_a_tablet_has_lost(f):
+def office_lacks_what_a_tablet_has_lost(f):
     office = f.add("office")
     office.run(READINGS)
     damaged = listening(f, "damaged", [office], (1,))
@@ -133,7 +131,50 @@ def full_depot_waits_for_a_mate_that_has_what_a_tablet_has_lost(f):
     author.rows(insert(1, ROWS))
     f.require(until(lambda: damaged.one(COUNT) == ROWS, 60), "set-up: the mate lacks the rows")
     author.stop()
-    lose_some_rows(f, damaged)
+    left = lose_some_rows(f, damaged)
     office.start()
     reconnects(damaged)
+    shows_no_part(f, office, lambda _: "siding.release('damaged')" in str(errors(office)))
+    f.expect("siding.release('damaged')" in str(errors(office)), f"named: {errors(office)}")
+    shows_no_part(f, office, lambda _: False, LOOK)
+    return office, damaged, author, left
+
+
+@case("wrong", "SYNC-312")
+def full_depot_waits_for_a_mate_that_has_what_a_tablet_has_lost(f):
+    office, damaged, author, _ = office_lacks_what_a_tablet_has_lost(f)
+    damaged.rows(insert(-1, -1))
+    f.expect(shows_no_part(f, office, lambda _: office.rows("SELECT 1 FROM readings WHERE id = -1")), "overtakes: the new work waits")
+    office.kill()
+    shows_no_part(f, office.start(), lambda _: False, 2)
+    author.links["damaged"].cut()
+    author.start()
+    f.expect(shows_no_part(f, office, lambda count: count == ROWS), "arrives: the office lacks the rows")
+    f.agree([office, damaged, author], [COUNT])
+
+
+@case("stuck", "SYNC-312")
+def release_ends_a_full_depots_wait_for_an_author_that_is_lost(f):
+    office, damaged, _, left = office_lacks_what_a_tablet_has_lost(f)
+    f.expect(office.one("SELECT siding.release('damaged')"), "released: there was nothing to release")
+    f.expect(until(lambda: office.one(COUNT) == left, 60), f"arrives: it has {answer(office, COUNT)} of {left}")
+    f.expect(listed(office), "listed: nothing is")
+    f.sync(damaged)
+
+
+@expected_failure
+@case("wrong", "SYNC-312")
+def full_depot_waits_for_a_mate_that_has_what_its_author_has_lost(f):
+    office = f.add("office")
+    office.run(READINGS)
+    author = listening(f, "author", [office], (1,))
+    mate = f.add("mate", [office, author], (1,))
+    f.settle()
+    office.stop()
+    author.rows(insert(1, ROWS))
+    f.require(until(lambda: mate.one(COUNT) == ROWS, 60), "set-up: the mate lacks the rows")
+    mate.stop()
+    lose_some_rows(f, author)
+    office.start()
+    reconnects(author)
     shows_no_part(f, office, lambda _: False, 30)

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
 use siding_members::{Feature, Member};
-use siding_store::{Doubt, NodeId, ScopeId};
+use siding_store::{Doubt, NodeId, ScopeId, ScopeSet};
 use siding_sync::Wait;
 
 use crate::error::Trouble;
@@ -276,8 +276,9 @@ impl Node {
         let refusal = refusal.map(|it| {
             it + "; the sender's own work that does not rest on it is delivered meanwhile"
         });
+        let is_full_depot = || *self.store.snapshot().holdings() == ScopeSet::Everything;
         let waiting = match node {
-            _ if awaits_lost_writes => Some(AWAITS_LOST_WRITES.to_owned()),
+            _ if awaits_lost_writes && !is_full_depot() => Some(AWAITS_LOST_WRITES.to_owned()),
             Some(node) if !awaited.is_empty() => Some(format!(
                 "a batch from this peer is held back {}",
                 self.explain_hold((node, self.id), &awaited, members())

@@ -24,7 +24,7 @@ use crate::read::ranges::decode_head;
 use crate::read::snapshot::Snapshot;
 use crate::rocks::collected_places::CollectedPlaces;
 
-use crate::gc::live_set::{LiveSet, Repeats, mark_delete};
+use crate::gc::live_set::{LiveSet, Repeats, goes_with_root, mark_delete};
 
 /// Sifts one change. A batch can have a collected row's cells if it was overtaken on its way.
 pub(crate) struct Sieve<'a> {
@@ -525,8 +525,8 @@ impl<'a> Sieve<'a> {
         }
         let head = self.snapshot.head(root.scope, root.version.author)?;
         if head.is_some_and(|head| head.may_have_collected(root.version)) {
-            let inserted_at = (root.scope, root.place);
-            change.retain(|cell| (cell.scope, cell.place) != inserted_at);
+            let root = root.clone();
+            change.retain(|cell| !goes_with_root(cell, &root));
         }
         Ok(())
     }

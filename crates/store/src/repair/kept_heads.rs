@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use siding_crdt::version_vector::require;
 use siding_crdt::{
     Dependency, Dot, DotSet, Head, Horizon, NodeId, Origin, RowKey, ScopeId, Seq, VersionVector,
+    WriterId,
 };
 use siding_disk::{Error, Result};
 
@@ -349,6 +350,13 @@ impl<'a> KeptHeads<'a> {
         ranges.any(|(lane, _, to)| {
             position_in(&self.readable, lane) < to && !self.own.contains(&lane)
         })
+    }
+
+    /// The writers that are known to be those of `node`, which is this one.
+    pub(super) fn writers_of(&self, node: NodeId) -> BTreeSet<WriterId> {
+        let signed = (self.readable.iter()).filter(|(_, head)| head.origin.node == node);
+        let lanes = signed.map(|(lane, _)| lane).chain(&self.own);
+        lanes.map(|(_, writer)| *writer).collect()
     }
 
     /// Adds to the [places that `node` has given up](Snapshot::given_up_places).

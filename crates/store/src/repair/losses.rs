@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use siding_crdt::{
-    ColumnId, Document, Dot, DotSet, Location, NodeId, RowId, RowKey, ScopeId, TableId,
+    ColumnId, Document, Dot, DotSet, Location, NodeId, RowId, RowKey, ScopeId, TableId, WriterId,
 };
 use siding_disk::Result;
 
@@ -49,6 +49,8 @@ pub struct Loss {
 /// What one salvage has missed so far.
 #[derive(Default)]
 pub(crate) struct Losses {
+    /// The damaged database's writers that are known to be this node's.
+    pub(crate) own_writers: BTreeSet<WriterId>,
     by_table: BTreeMap<Option<TableId>, Missed>,
     /// What the copy has under new places. That is missed, and leaves holes, but is not listed.
     reannounced: DotSet,
@@ -291,6 +293,6 @@ impl Store {
         for missed in losses.by_table.values() {
             places.insert_all(&missed.places);
         }
-        self.warn_of(&places, are_holes_told)
+        self.warn_of(&places, &losses.own_writers, are_holes_told)
     }
 }

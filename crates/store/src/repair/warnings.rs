@@ -1,8 +1,8 @@
 //! A salvaged node's word to its peers that its snapshots lack some writes, which other nodes may have.
 //!
 //! A peer that took such a snapshot would show parts of transactions, and pass them on as whole. So it first gets those places
-//! elsewhere (`sync/src/apply/losses.rs`). Only a full depot cannot wait. It *accepts* the places that it lacks too, and the
-//! node warns until each place is either mended or accepted.
+//! elsewhere (`sync/src/apply/losses.rs`). A full depot waits only for the writes of other nodes, whose authors still have them. It
+//! then *accepts* the places that it lacks too, and the node warns until each place is either mended or accepted.
 //!
 //! ```text
 //! row: named after the scope, and living in it     a column for each salvage: its `Warning`
@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use siding_crdt::{
-    Cell, ColumnId, Document, DotSet, Location, NodeId, RowId, RowKey, ScopeId, ScopeSet,
+    Cell, ColumnId, Document, DotSet, Location, NodeId, RowId, RowKey, ScopeId, ScopeSet, WriterId,
 };
 use siding_disk::{Error, Result};
 
@@ -27,6 +27,8 @@ use crate::store::Store;
 
 /// The local key of the [`Missing`] places.
 const MISSING: &[u8] = b"store/missing";
+/// The local key of this node's own writers, as far as any of their places have been missing.
+const OWN_WRITERS: &[u8] = b"store/writers of missing places";
 /// It lies between the columns of the list of losses and those of salvages.
 const ACCEPTED: ColumnId = ColumnId(1 << 15);
 
@@ -35,6 +37,8 @@ const ACCEPTED: ColumnId = ColumnId(1 << 15);
 pub struct Warning {
     pub node: NodeId,
     pub places: DotSet,
+    /// The writers of those places that are known to be the node's own.
+    pub own_writers: BTreeSet<WriterId>,
 }
 
 /// The same for this node, in all scopes.
@@ -69,6 +73,10 @@ fn accepted_in(row: &Document) -> DotSet {
     places.and_then(Result::ok).unwrap_or_default()
 }
 
+fn writers_of(places: &DotSet) -> BTreeSet<WriterId> {
+    BTreeSet::from_iter(places.ranges().map(|((_, writer), ..)| writer))
+}
+
 fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("places serialise")
 }
@@ -88,6 +96,12 @@ impl Snapshot {
         Ok(scopes)
     }
 
+    fn own_writers(&self) -> Result<BTreeSet<WriterId>> {
+        let stored = self.local(OWN_WRITERS)?;
+        let writers = stored.and_then(|it| postcard::from_bytes(&it).ok());
+        Ok(writers.unwrap_or_default())
+    }
+
     fn missing(&self) -> Result<Missing> {
         let stored = self.local(MISSING)?;
         let missing = stored.and_then(|it| postcard::from_bytes(&it).ok());
@@ -97,11 +111,22 @@ impl Snapshot {
 
 impl Store {
     /// For a salvage that has lost the writes at `places`, before it publishes its heads.
-    pub(super) fn warn_of(&self, places: &DotSet, are_holes_told: bool) -> Result<()> {
+    pub(super) fn warn_of(
+        &self,
+        places: &DotSet,
+        own_writers: &BTreeSet<WriterId>,
+        are_holes_told: bool,
+    ) -> Result<()> {
         let snapshot = self.snapshot();
         if places.is_empty() || *snapshot.holdings() == ScopeSet::Everything {
             return Ok(());
         }
+        let (mut draft, mut writers) = (self.draft(&snapshot), snapshot.own_writers()?);
+        writers.extend(&writers_of(places) & own_writers);
+        draft.skip_gate();
+        draft.put_local(OWN_WRITERS, &encode(&writers));
+        self.commit(draft)?;
+
         let mut missing = snapshot.missing()?;
         missing.places.insert_all(places);
         missing.has_untold_holes |= !are_holes_told;
@@ -153,7 +178,12 @@ impl Store {
             for column in columns {
                 let places = (column == own_column).then(|| places.clone());
                 let places = places.unwrap_or_default();
-                let value = encode(&Warning { node, places });
+                let own_writers = &writers_of(&places) & &snapshot.own_writers()?;
+                let value = encode(&Warning {
+                    node,
+                    places,
+                    own_writers,
+                });
                 cells.extend((row.value(column) != Some(&value)).then_some((column, value)));
             }
             self.write_warnings(&snapshot, scope, cells)?;

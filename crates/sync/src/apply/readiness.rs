@@ -26,7 +26,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use siding_store::{Dependency, Doubt, Head, Item, NodeId, ScopeId, ScopeSet, Seq};
+use siding_store::{Dependency, Doubt, Head, Item, NodeId, NodeRole, ScopeId, ScopeSet, Seq};
 
 use crate::apply::doubts::{Doubter, covered_by};
 use crate::apply::losses::Warnings;
@@ -181,6 +181,11 @@ impl<'a> Judge<'a> {
             };
             waiting.extend(others.extract_if(.., helps));
         }
+        // Any other node's wait for lost writes ends with a full depot's.
+        if self.authority.role(&self.view.borders.node()) == NodeRole::FullDepot {
+            let warnings = Warnings::of(self.view, self.authority)?;
+            awaited.extend(group.iter().flat_map(|it| warnings.awaited(it)));
+        }
         // The furthest of each lane stands for the rest.
         awaited.sort_unstable_by(|one, other| other.cmp(one));
         awaited.dedup_by_key(|dependency| (dependency.scope, dependency.writer));
@@ -225,7 +230,10 @@ impl<'a> Judge<'a> {
 
     /// The reach of `lane` with all whole snapshots that are staged here.
     pub(crate) fn surviving_position(&self, lane: Lane) -> Result<Seq> {
-        let whole = self.whole_snapshots(self.view.transfers.iter().collect())?;
+        let mut whole = self.whole_snapshots(self.view.transfers.iter().collect())?;
+        // A salvaged node's heads cover what it has lost.
+        let warnings = Warnings::of(self.view, self.authority)?;
+        whole.retain(|it| warnings.awaited(it).iter().all(|lost| lost.lane() != lane));
         Ok(reach(lane, self.view.applied(lane)?, &whole))
     }
 

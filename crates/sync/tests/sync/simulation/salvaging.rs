@@ -6,15 +6,18 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use rand::Rng;
-use siding_store::{ColumnId, Document, RowKey, Snapshot};
+use siding_store::{Assignment, ColumnId, Document, RowKey, Snapshot};
 
 use super::{NODES, Simulation, run_seeds, seeds};
 use crate::collection::{collect_hastily, delete};
 use crate::fleet::{Fleet, Tuning};
 use crate::ledger::{all_rows, lost_updates};
 use crate::membership::release_given_up_places;
+
+const NOTE: ColumnId = ColumnId(17);
 
 static LOST_DELETES: AtomicUsize = AtomicUsize::new(0);
 
@@ -173,14 +176,63 @@ fn an_update_that_a_salvage_has_announced_again_is_not_listed_if_its_delete_saw_
     assert!(!is_listed, "a seen update is listed");
 }
 
-/// Has a full depot lose the write in its log that has the value `spoilt`, and salvage alone.
+/// STORE-404. The salvage gives the row's root and the node's own update one new dot.
+#[test]
+fn an_update_that_a_salvage_has_saved_is_listed_if_its_row_was_collected_meanwhile() {
+    let (depot, salvaged) = (0, 1);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all"]);
+    let kept = fleet.insert(depot, "a", 1)[0];
+    fleet.sync(salvaged, depot);
+    fleet.restart(salvaged);
+    fleet.update(depot, &[kept], b"spoilt");
+    fleet.sync(salvaged, depot);
+    // Only a large commit joins a row's items. Each of these merges is small, and so in the log.
+    for _ in 0..6 {
+        fleet.insert(depot, "a", 100);
+        fleet.sync(salvaged, depot);
+    }
+    let [row, seen] = [(); 2].map(|()| fleet.insert(depot, "a", 1)[0]);
+    write_note(&mut fleet, depot, seen, b"seen");
+    fleet.sync(salvaged, depot);
+    fleet.update(salvaged, &[kept], b"spoilt");
+    write_note(&mut fleet, salvaged, row, b"unseen");
+    lose_spoilt_write(&mut fleet, salvaged);
+    let saved = fleet.store(salvaged).snapshot().document(row).unwrap();
+    assert_eq!(saved.places().len(), 1, "{saved:?}");
+    delete(&mut fleet, depot, &[row, seen]);
+    collect_hastily(&fleet, depot);
+
+    fleet.sync(salvaged, depot);
+    for node in [depot, salvaged] {
+        let listed = |key| {
+            let row = fleet.store(node).snapshot().document(key).unwrap();
+            let late = lost_updates(&row).filter(|it| it.column == NOTE);
+            Vec::from_iter(late.map(|it| it.value.to_vec()))
+        };
+        assert_eq!(fleet.rows(node), 601);
+        assert_eq!(listed(row), [b"unseen"], "on node {node}");
+        assert!(listed(seen).is_empty(), "on node {node}");
+    }
+}
+
+fn write_note(fleet: &mut Fleet, node: usize, key: RowKey, note: &[u8]) {
+    fleet.pass(Duration::from_millis(1));
+    let (store, snapshot) = (fleet.store(node), fleet.store(node).snapshot());
+    let (mut draft, seen) = (store.draft(&snapshot), snapshot.document(key).unwrap());
+    let (location, values) = (seen.location().unwrap(), [(NOTE, note, Assignment::Change)]);
+    (draft.assign(key, &seen, location, values, &|_, _| false)).unwrap();
+    store.commit(draft).unwrap();
+}
+
+/// Has a full depot lose the writes in its log that have the value `spoilt`, and salvage alone.
 fn lose_spoilt_write(fleet: &mut Fleet, node: usize) {
     let folder = fleet.folder(node);
     fleet.stop(node);
     let log = newest(&folder.join("rows"), "log").unwrap();
     let mut bytes = fs::read(&log).unwrap();
-    let at = bytes.windows(6).position(|it| it == b"spoilt").unwrap();
-    bytes[at] ^= 0x55;
+    while let Some(at) = bytes.windows(6).position(|it| it == b"spoilt") {
+        bytes[at] ^= 0x55;
+    }
     fs::write(log, bytes).unwrap();
     fs::write(folder.join("CONDEMNED"), "").unwrap();
     fleet.enrol(node, "all");
