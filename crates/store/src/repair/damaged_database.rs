@@ -435,8 +435,22 @@ impl DamagedDatabase {
     /// Late writes keep their places when a live set removes their row, so the survey does not find all of its places vacant.
     fn has_left_only_late_writes(&self, key: &[u8], document: &Document) -> bool {
         let is_vacant = |root: &Cell| self.collected.is_vacant(root.scope, root.place);
-        self.rootless.contains(&key[1..])
-            && document.cell(ColumnId::LOCATION).is_some_and(is_vacant)
+        // Only a collection takes an author's own root from its place. Any other can give way to that one.
+        let is_gone = |root: &Cell| {
+            let is_original = root.place.writer == root.version.author && !document.has_moved();
+            is_vacant(root) && (is_original || self.rootless.contains(&key[1..]))
+        };
+        document.cell(ColumnId::LOCATION).is_some_and(is_gone)
+    }
+
+    /// Of a form that [is uncovered and collected](Self::is_uncovered_and_collected), the late writes whose grave is lost.
+    pub(crate) fn late_writes_of(&self, key: &[u8], document: &Document) -> Document {
+        if self.collected.names(document) || self.rootless.contains(&key[1..]) {
+            return Document::default();
+        }
+        let mut late = document.clone();
+        late.retain(|cell| !self.collected.is_vacant(cell.scope, cell.place));
+        late
     }
 
     pub(crate) fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {

@@ -230,11 +230,10 @@ impl<'a> Judge<'a> {
 
     /// The reach of `lane` with all whole snapshots that are staged here.
     pub(crate) fn surviving_position(&self, lane: Lane) -> Result<Seq> {
-        let mut whole = self.whole_snapshots(self.view.transfers.iter().collect())?;
+        let whole = self.whole_snapshots(self.view.transfers.iter().collect())?;
         // A salvaged node's heads cover what it has lost.
-        let warnings = Warnings::of(self.view, self.authority)?;
-        whole.retain(|it| warnings.awaited(it).iter().all(|lost| lost.lane() != lane));
-        Ok(reach(lane, self.view.applied(lane)?, &whole))
+        let sound = Warnings::of(self.view, self.authority)?.sound_in(lane, &whole);
+        Ok(reach(lane, self.view.applied(lane)?, &sound))
     }
 
     /// The furthest dependency in each lane of the transfers that are held back, if it is not applied.
@@ -376,20 +375,21 @@ impl<'a> Judge<'a> {
         mut left_out: BTreeMap<TransferId, Blocker>,
         scopes_of: impl Fn(&[&Transfer]) -> ScopeSet,
     ) -> Result<Group<'a>> {
+        let mut warnings = Warnings::default();
         if self.heeds_dependencies {
-            let warnings = Warnings::of(self.view, self.authority)?;
-            transfers.retain(|it| {
-                let blocker = warnings.blocker(it).filter(|_| !it.is_applying());
-                left_out.extend(blocker.map(|blocker| (it.id, blocker)));
-                blocker.is_none()
-            });
+            warnings = Warnings::of(self.view, self.authority)?;
         }
         loop {
             let scopes = scopes_of(&transfers);
             let mut join = Join::new(self, &transfers);
             let mut kept = Vec::new();
             for &transfer in &transfers {
-                match self.first_blocker(transfer, &kept, &scopes, &mut join)? {
+                let loss = warnings.blocker(self.view, transfer, &transfers);
+                let blocker = match loss.filter(|_| !transfer.is_applying()) {
+                    None => self.first_blocker(transfer, &kept, &scopes, &mut join)?,
+                    loss => loss,
+                };
+                match blocker {
                     Some(blocker) => _ = left_out.insert(transfer.id, blocker),
                     None => kept.push(transfer),
                 }

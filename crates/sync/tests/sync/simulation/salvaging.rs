@@ -128,7 +128,20 @@ fn a_collected_row_stays_gone_if_a_salvage_gives_up_the_place_of_its_delete() {
     }
 }
 
-/// The same, step by step. The mate is sent a live set since it is behind, and the depot is not behind.
+/// STORE-405.
+#[test]
+fn a_row_stays_gone_if_a_salvage_has_lost_the_grave_that_a_live_set_had_left() {
+    Simulation::salvaging(44000014, false).run();
+}
+
+#[test]
+fn releases_end_a_full_depots_waits_for_several_salvaged_nodes() {
+    for seed in [44000056, 44000212] {
+        Simulation::salvaging(seed, false).run();
+    }
+}
+
+/// STORE-403, step by step. The mate is sent a live set since it is behind, and the depot is not behind.
 #[test]
 fn a_row_that_a_salvaged_node_has_taken_from_a_mate_does_not_come_back_from_the_depot() {
     let (depot, salvaged, mate) = (0, 1, 2);
@@ -150,9 +163,8 @@ fn a_row_that_a_salvaged_node_has_taken_from_a_mate_does_not_come_back_from_the_
     assert_eq!([mate, depot].map(|node| fleet.rows(node)), [1, 1]);
 }
 
-/// The salvage has given the update a new dot. Only the salvaged node's record says that the delete saw it, and that node is lost.
+/// SETTLE-2. The salvage has given the update a new dot, and no other node has had the delete that saw it.
 #[test]
-#[should_panic(expected = "a seen update is listed")] // Open bug: SETTLE-2
 fn an_update_that_a_salvage_has_announced_again_is_not_listed_if_its_delete_saw_it() {
     let (author, salvaged, other) = (0, 1, 2);
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "all"]);
@@ -176,7 +188,7 @@ fn an_update_that_a_salvage_has_announced_again_is_not_listed_if_its_delete_saw_
     assert!(!is_listed, "a seen update is listed");
 }
 
-/// STORE-404. The salvage gives the row's root and the node's own update one new dot.
+/// STORE-404. The salvage gives new dots to both the row's root and the node's own update.
 #[test]
 fn an_update_that_a_salvage_has_saved_is_listed_if_its_row_was_collected_meanwhile() {
     let (depot, salvaged) = (0, 1);
@@ -198,7 +210,12 @@ fn an_update_that_a_salvage_has_saved_is_listed_if_its_row_was_collected_meanwhi
     write_note(&mut fleet, salvaged, row, b"unseen");
     lose_spoilt_write(&mut fleet, salvaged);
     let saved = fleet.store(salvaged).snapshot().document(row).unwrap();
-    assert_eq!(saved.places().len(), 1, "{saved:?}");
+    assert!(
+        saved
+            .all_cells()
+            .all(|it| it.place.writer != it.version.author)
+    );
+    assert_eq!(saved.places().len(), 2, "0.6.0 would drop the update");
     delete(&mut fleet, depot, &[row, seen]);
     collect_hastily(&fleet, depot);
 
