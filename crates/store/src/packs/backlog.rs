@@ -35,11 +35,18 @@ pub(crate) struct Tally {
     pub(crate) writes: u64,
     /// Whether the writes of earlier runs have been allowed for.
     pub(crate) has_head_start: bool,
+    /// Whether an idle node has looked at the table in this run.
+    pub(crate) was_surveyed: bool,
     /// Where the next step of a pass starts.
     pub(crate) resume_at: Option<Vec<u8>>,
 }
 
 impl Backlog {
+    /// A table's rows may come and go for years, and never so many in one run that it comes due by itself.
+    pub(crate) fn make_due(&self, table: TableId) {
+        self.0.lock().entry(table).or_default().writes = u32::MAX.into();
+    }
+
     pub(crate) fn add(&self, writes: &LooseWrites) {
         if writes.0.is_empty() {
             return;
