@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use siding_store::{Error, Location, RowKey};
 
+use crate::collection::delete;
 use crate::fleet::{Fleet, TABLE, Tuning, VALUE, scope};
 use crate::forwarding::{scatter, shows};
 use crate::membership::release;
@@ -594,4 +595,26 @@ fn a_regional_depot_waits_for_its_own_write_in_a_scope_that_it_has_given_up() {
         !shows_a_row_without_its_own_write(true),
         "it shows an older value than it wrote"
     );
+}
+
+/// SYNC-991. What is left of the parent says that it is in a, where it had been before.
+#[test]
+fn a_late_child_does_not_follow_a_parent_that_is_half_collected() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "b"]);
+    let parent = fleet.insert(DEPOT, "*", 1)[0];
+    scatter(&fleet, DEPOT, &[(parent, 'a')]);
+    fleet.pass(Duration::from_millis(1));
+    scatter(&fleet, DEPOT, &[(parent, 'b')]);
+    fleet.sync(TABLET, DEPOT);
+    let child = insert_child(&fleet, TABLET, parent, 'b');
+    fleet.update(TABLET, &[parent], b"late");
+    delete(&mut fleet, DEPOT, &[parent]);
+    let mut cutoffs = fleet.store(DEPOT).snapshot().cutoffs().unwrap();
+    cutoffs.retain(|it, _| *it != scope('*'));
+    fleet.store(DEPOT).collect(&cutoffs).unwrap();
+
+    fleet.sync(TABLET, DEPOT);
+    let row = fleet.store(DEPOT).snapshot().document(child).unwrap();
+    assert_eq!(row.scope(), Some(scope('b')));
+    assert!(fleet.agree(TABLET, DEPOT, "*b"));
 }

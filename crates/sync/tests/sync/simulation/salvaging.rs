@@ -12,7 +12,7 @@ use rand::Rng;
 use siding_store::{Assignment, ColumnId, Document, RowKey, Snapshot};
 
 use super::{NODES, Simulation, run_seeds, seeds};
-use crate::collection::{collect_hastily, delete};
+use crate::collection::{collect_hastily, delete, relocate};
 use crate::fleet::{Fleet, Tuning};
 use crate::ledger::{all_rows, lost_updates};
 use crate::membership::release_given_up_places;
@@ -128,10 +128,12 @@ fn a_collected_row_stays_gone_if_a_salvage_gives_up_the_place_of_its_delete() {
     }
 }
 
-/// STORE-405.
+/// STORE-405, STORE-406 and SYNC-991.
 #[test]
-fn a_row_stays_gone_if_a_salvage_has_lost_the_grave_that_a_live_set_had_left() {
-    Simulation::salvaging(44000014, false).run();
+fn other_seeds_with_salvages_that_once_failed() {
+    for seed in [44000014, 45000040, 44000125] {
+        Simulation::salvaging(seed, false).run();
+    }
 }
 
 #[test]
@@ -230,6 +232,35 @@ fn an_update_that_a_salvage_has_saved_is_listed_if_its_row_was_collected_meanwhi
         assert_eq!(listed(row), [b"unseen"], "on node {node}");
         assert!(listed(seen).is_empty(), "on node {node}");
     }
+}
+
+/// STORE-406. The root's original comes to the depot, and goes with a live set. The move must not keep the salvaged root's dot in use.
+#[test]
+fn a_salvaged_row_that_has_moved_goes_once_it_has_been_collected() {
+    let (depot, salvaged, collector) = (0, 1, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "all"]);
+    let kept = fleet.insert(depot, "*", 1)[0];
+    fleet.sync(salvaged, depot);
+    fleet.restart(salvaged);
+    fleet.update(depot, &[kept], b"spoilt");
+    fleet.sync(salvaged, depot);
+    let row = fleet.insert(depot, "*", 1)[0];
+    fleet.sync(salvaged, depot);
+    fleet.sync(collector, depot);
+    fleet.update(salvaged, &[kept], b"spoilt");
+    relocate(&mut fleet, salvaged, row, 'a');
+    lose_spoilt_write(&mut fleet, salvaged);
+    delete(&mut fleet, collector, &[row]);
+    collect_hastily(&fleet, collector);
+
+    // The depot hears of the move, and the salvaged node hears nothing.
+    fleet.back_up(salvaged);
+    fleet.sync(salvaged, depot);
+    fleet.restore(salvaged);
+    fleet.sync(collector, depot);
+    assert_eq!(fleet.rows(depot), 1);
+    fleet.sync(salvaged, depot);
+    assert_eq!([depot, salvaged].map(|node| fleet.rows(node)), [1, 1]);
 }
 
 fn write_note(fleet: &mut Fleet, node: usize, key: RowKey, note: &[u8]) {
