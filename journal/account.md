@@ -202,7 +202,7 @@ The requirements ask for it, or PostgreSQL does it too. For the promises this is
 | CHECK-2 | check | The check of work that passes a half was narrowed | Both narrowings are undone. 9 of 3,000 seeds then fail by a needless wait: `a_row_that_was_shared_long_ago_holds_nobody_back` (SYNC-500) |
 | B4, C20 | weaker | Moves hold batches, and fail regional reads | As LEFT-17 |
 | B8 | weaker | Some commits wait for a merge | As STRESS-3. The waits of large commits and DDL have no expected failure |
-| SYNC-312 | wrong answer | A full depot, or a fleet with 0.6.0, takes what is left of a salvaged node's transaction | `--case SYNC-312`, and `nor_does_a_row_that_has_returned_to_an_earlier_scope` |
+| SYNC-312 | wrong answer | The fleet takes what is left of a transaction that its author or a full depot has lost, and 0.6.0 that of any | `--case SYNC-312`, and `nor_does_a_row_that_has_returned_to_an_earlier_scope` |
 
 ## Open, no test
 

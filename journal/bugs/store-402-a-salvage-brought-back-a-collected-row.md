@@ -1,11 +1,13 @@
-# STORE-402 and STORE-403: a salvage brought back a collected row
+# STORE-402, 403 and 405: a salvage brought back a collected row
 
 **How it showed.** In the simulation, `a_salvage_leaves_no_deleted_row_alive` failed at seeds 32090054 and 32090156, two of about 160. Both had passed before rows were in segments,
 but the harm falls at a share of the log's length, and so on other writes now. The store without segments fails the same check at seed 32090372, one of 300.
 
 **STORE-402, fixed.** A live set had removed a row, and left its late updates. The damage then uncovered the row's old form. The survey found its root vacant but not the updates, so it passed for live, and the heads covered its delete.
 Such a form is now left out if the row also has a grave with no root. The tests are seed 32090054 and `a_lost_file_revives_no_row_that_a_live_set_had_left_late_updates_of`.
-If the grave is lost too, the row is still back. A vacant root alone may be proof enough, but a root that a salvage has given a new place can leave that place again.
+
+**STORE-405, fixed.** If the grave was lost too, the row was still back, as in seed 44000014. A root that a salvage has given a new place can leave that place again, but an author's own leaves only by a collection.
+So for a row that never moved, a vacant original root is proof enough. The form's late updates are kept, since it may have their only copy. The store's test is `nor_does_it_if_the_file_has_had_those_late_updates`.
 
 **STORE-403, fixed.** In both other seeds a node had collected a delete, and a salvage then took the delete's lane back. The row stayed gone there, and its root stayed inside a horizon, but no head stood for the delete.
 So that node's live sets removed the row from the peers that happened to need one. A peer that was behind no horizon came to the same heads with the row alive, and repair took it to the others.
@@ -24,3 +26,6 @@ The head is published with the salvaged ones. To raise the horizon of the salvag
 
 **Tests.** Both seeds, and `a_row_that_a_salvaged_node_has_taken_from_a_mate_does_not_come_back_from_the_depot`, in which both deleted rows came back before the fix.
 Of the 600 seeds from 32090000, one failed, for [SETTLE-2](settle-1-a-settled-update-is-listed-without-its-witness.md).
+
+**Seed 45000348 fails, and is not fixed.** A salvage merged a moved row's copy before it announced the root again, and so marked the row as rootless in the global scope. It took that back in the row's first and present scopes, but not in the global one, which the row had left.
+A tablet with neither scope then took the row for deleted, where the check expects it to have moved. No query there would show it either way. By reading, the row's return brings the mark that takes it back.

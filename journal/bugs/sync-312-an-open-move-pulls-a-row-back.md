@@ -80,7 +80,21 @@ must be fetched again. And a restart skipped the frames that had "no requirement
 
 **Cost.** A salvaged node's older work reaches a peer that lacks the lost places only by way of a full depot, and is downloaded twice. Its new transactions overtake. Other fleets pay one comparison for each item.
 
-**Still open.** A full depot takes the batch although an absent tablet may have the writes: to wait for every tablet that might would hold the only copy of the rest back for a week.
-`full_depot_waits_for_a_mate_that_has_what_a_tablet_has_lost` is expected to fail. A node of 0.6.0 neither warns, heeds nor accepts, and the test of a returning row has such a silent mate.
+A node of 0.6.0 neither warns, heeds nor accepts, and the test of a returning row has such a silent mate.
 
-**Tests.** `--case salvage_warnings`, and `a_salvage_leaves_no_deleted_row_alive` in the simulation, which shows that every hold ends.
+## A full depot waits for the author
+
+At first a full depot took any such batch, since to wait for every tablet that might have the writes would hold the only copy of the rest back for a week. But one node is known to have had them: their author.
+So a warning now says which of its writers are the damaged node's own, and a full depot holds the batch for the others as it does half a transaction. The status names it, and `siding.release` ends it.
+It does not wait for an author that is revoked, or that is the depot itself.
+
+**A wrong guess.** We first had the depot wait until its store covered the places, as other nodes do, and spared authors that were damaged too. Seeds 44000056 and 44000212 then never ended, although they released again and again.
+A third node's staged batch had the writes, so a release found nothing to give up, and that batch was itself waiting for the salvaged one. Now any batch of the same group will do that is not known to lack them, and the exception is gone.
+
+**Cost.** The salvaged node's older work stays staged at the depot for as long as that author is away. Its new transactions pass.
+
+**Still open.** If the damaged node is the author, nobody knows which mate has a copy, and the depot takes what is left. `full_depot_waits_for_a_mate_that_has_what_its_author_has_lost` is expected to fail.
+The author's record of what its peers have acknowledged would name most such mates, but it can be damaged too, or lack the last acknowledgement. To wait always would make every true loss need a release.
+A salvaged full depot gives no warning at all, since all of its tablets would then get nothing of that scope until the author came. Neither was built.
+
+**Tests.** `--case salvage_warnings`, and `a_salvage_leaves_no_deleted_row_alive` in the simulation, in which every hold must end.

@@ -2,7 +2,7 @@
 import hashlib
 import random
 
-from rig import answer, case, listed, until
+from rig import answer, case, expected_failure, listed, until
 from steps_merges import absences, resume
 from steps_photos import ATTACH, FORGETFUL, SCOPE, TABLE, delivered, digest, files, take
 from steps_schema import kept
@@ -84,6 +84,15 @@ def tablets_copy_goes_with_the_entry(f):
     depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
     expect_no_copy(f, tablet)
     f.expect(not listed(depot), f"dismissed: {listed(depot)}")
+
+
+@expected_failure
+@case("hole", "DROP-1")
+def tablet_that_joins_after_a_drop_is_not_sent_its_values(f):
+    depot, _ = drop_an_unsafe_row(f)
+    newcomer = f.add("newcomer", [depot], (1,))
+    f.sync(newcomer)
+    f.expect(not until(lambda: files(newcomer), 5), f"hole: it has {files(newcomer)}")
 
 
 @case("held", "DROP-1")
