@@ -61,7 +61,11 @@ impl Schema for Indexed {
                 entry(new).inspect(|entry| out.put(entry, &[]));
             }
         }
-        out.note(&key.to_bytes());
+        if new.is_deleted() {
+            out.note_urgently(&key.to_bytes());
+        } else {
+            out.note(&key.to_bytes());
+        }
     }
 
     fn evolve(&self, changed: &[(RowKey, Document)]) -> Option<Arc<dyn Schema>> {
@@ -248,7 +252,7 @@ impl Node {
 
     pub fn fetch(&self, peer: &Self) -> Publication {
         let (ours, theirs) = (self.store.snapshot(), peer.store.snapshot());
-        let (mut batch, mut heads) = (self.store.batch(), VersionVector::new());
+        let (mut batch, mut heads) = (self.store.trusted_batch(), VersionVector::new());
         for scope in theirs
             .scopes()
             .unwrap()
