@@ -11,19 +11,23 @@ Our first guess, from the final row alone, was that a later update's mark had be
 | --- | --- |
 | Send the collector's records with the live set | A new format, and a year's records in every live set. |
 | Keep the tombstone until the author's head covers the update | A mark does not say which transaction it ends, so a replaced update is missed. The author may also never come. |
-| **The commit that settles also writes a row that says so** | Chosen (`store/src/gc/second_dots.rs`). A node with that row has had the update, so if a collected row has no trace of it, it was ended. 0.6.0 passes the row on unread. |
+| **The commit that settles also writes a row that says so** | Chosen (`store/src/gc/settled.rs`). A node with that row has had the update, so if a collected row has no trace of it, it was ended. 0.6.0 passes the row on unread. |
 
 **Cost.** One row for each scope of a settled transaction, for good.
 
 **Tests.** `nor_is_it_if_the_depot_that_collected_it_is_lost`, `nor_is_it_if_it_had_been_replaced` and `a_settled_update_stays_listed_if_the_delete_has_not_seen_it`.
 
-## SETTLE-2
+## SETTLE-2 (open)
 
 A salvage also gives updates new dots, and the same follows. Seed 32090341 of `a_salvage_leaves_no_deleted_row_alive` failed for it, in 10 of 24 runs on busy cores and in none of 12 on idle ones.
 Where its damage falls differs from run to run. The code from before STORE-403's fix failed it in 1 of 16.
 
 A salvage already names the old places of what it has announced again, and we began to judge by those. But it could put an update at one dot with its row's root, and a node that has collected the row drops all of that dot.
 The update's original would then have been erased although no delete had seen it. That was a loss by itself ([STORE-404](store-404-a-salvaged-root-shared-its-dot.md)).
-With that fixed, a salvage writes a record of its own beside those of settled transactions. The older one is written only after a listed loss, and also names places that were merely overwritten.
 
-The test is `an_update_that_a_salvage_has_announced_again_is_not_listed_if_its_delete_saw_it`.
+With that fixed, we had a salvage write a record like that of a settled transaction, and the test passed. **It lost a value, and was taken out.** In seed 46000373 the original replaced the salvaged copy, and a second salvage lost the original and took its lane back.
+The node then had the record and no trace of the update, and erased it when it came again. So "has the record" does not mean "has had the update, or what ended it" once any salvage has lost something.
+
+The same holds for SETTLE-1's record, which had been distrusted only where a scope has holes. It now counts only in a fleet that has listed no loss. That is by reasoning, and has no test of its own.
+
+`an_update_that_a_salvage_has_announced_again_is_not_listed_if_its_delete_saw_it` is expected to fail.

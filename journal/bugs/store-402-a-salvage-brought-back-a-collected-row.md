@@ -1,4 +1,4 @@
-# STORE-402, 403 and 405: a salvage brought back a collected row
+# STORE-402, 403, 405 and 407: a salvage brought back a collected row
 
 **How it showed.** In the simulation, `a_salvage_leaves_no_deleted_row_alive` failed at seeds 32090054 and 32090156, two of about 160. Both had passed before rows were in segments,
 but the harm falls at a share of the log's length, and so on other writes now. The store without segments fails the same check at seed 32090372, one of 300.
@@ -27,5 +27,13 @@ The head is published with the salvaged ones. To raise the horizon of the salvag
 **Tests.** Both seeds, and `a_row_that_a_salvaged_node_has_taken_from_a_mate_does_not_come_back_from_the_depot`, in which both deleted rows came back before the fix.
 Of the 600 seeds from 32090000, one failed, for [SETTLE-2](settle-1-a-settled-update-is-listed-without-its-witness.md).
 
-**Seed 45000348 fails, and is not fixed.** A salvage merged a moved row's copy before it announced the root again, and so marked the row as rootless in the global scope. It took that back in the row's first and present scopes, but not in the global one, which the row had left.
-A tablet with neither scope then took the row for deleted, where the check expects it to have moved. No query there would show it either way. By reading, the row's return brings the mark that takes it back.
+**STORE-407, open.** A salvage merges the cells that keep their places first, and then announces the others again. If a row's move is among the first and its root among the others, the row is marked as rootless in between, and that is then taken back.
+Two seeds fail for it:
+
+- In 46000207 the take-back beats a true epitaph that another node writes later. Tablets show the deleted row again until the salvaged node has had a live set, and has said so in the next round. The code from before these fixes fails it too.
+- In 45000348 the mark stays in a scope that the row has left. A tablet with only that scope takes the row for deleted, and not for moved. No query there would show it either way.
+
+The salvage's merge should write no such mark. That needs a flag through the write path, or a weaker take-back, which changes what a merge writes. Neither was built.
+It has no expected failure. In our one directed test the move's lane went back with the root's, and a seed of this kind takes another path whenever the log's layout changes.
+
+**The seeds still find rare cases.** Three sweeps of new seeds, each after the fixes that the one before had called for, failed 4 of 400, 2 of 400 and 2 of 500. Each failure is traced here or on a page that this one links to, or is [SYNC-991](sync-991-a-child-followed-a-half-collected-parent.md), [STORE-406](store-404-a-salvaged-root-shared-its-dot.md) or [SYNC-312's](sync-312-an-open-move-pulls-a-row-back.md).

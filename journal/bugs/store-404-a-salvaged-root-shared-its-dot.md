@@ -3,7 +3,7 @@
 A salvage gives new dots to what it can read of the lanes that it takes back. A large commit joins all of one row's cells into one item, and so does any salvage of a row that has moved.
 But collection takes whatever is at a root's dot for the insert. Both bugs need a collection that did not wait for the salvaged node.
 
-**STORE-404, a loss.** Found by reading, while we checked a fix of [SETTLE-2](settle-1-a-settled-update-is-listed-without-its-witness.md). The node's own unsynced update was at the root's dot.
+**STORE-404, a loss.** Found by reading, while we checked an idea for [SETTLE-2](settle-1-a-settled-update-is-listed-without-its-witness.md). The node's own unsynced update was at the root's dot.
 A peer that had deleted and collected the row dropped all of that dot, and its live set took the update from the salvaged node too. Nothing was listed. Our first test passed unfixed, since a small commit keeps the items apart.
 
 **STORE-406, a deleted row that came back.** Seed 45000040 of `a_salvage_leaves_no_deleted_row_alive`, which 0.7.0's earlier code fails too. A move was at the root's dot. On the depot the author's own root replaced the salvaged one, and then went with a live set.

@@ -6,7 +6,7 @@ pub(crate) mod forget;
 pub(crate) mod last_writes;
 pub(crate) mod leftovers;
 pub(crate) mod live_set;
-pub(crate) mod second_dots;
+pub(crate) mod settled;
 pub(crate) mod sieve;
 pub(crate) mod stub_receipts;
 mod surveys;

@@ -24,7 +24,7 @@ use siding_crdt::{
 use siding_disk::Result;
 
 use crate::gc::deaths::{copied_rows, reopen};
-use crate::gc::second_dots;
+use crate::gc::settled;
 use crate::keys::{self, Sink};
 use crate::read::snapshot::Snapshot;
 
@@ -197,7 +197,7 @@ pub(crate) fn judge_late_writes(
     let is_write = |cell: &&Cell| cell.column.is_user() && !cell.erased && cell.may_win();
     let mut ended = Vec::new();
     for write in change.proven_cells().filter(is_write) {
-        if second_dots::was_ended(snapshot, stored, write)? {
+        if settled::was_ended(snapshot, stored, write)? {
             ended.push(write.erasure(write.scope, &snapshot.schema().key_columns(key.table)));
         }
     }

@@ -13,7 +13,6 @@
 use siding_crdt::{DotSet, Location, RowId, RowKey, ScopeId};
 use siding_disk::Result;
 
-use crate::gc::second_dots::record_of_salvages;
 use crate::input::write_set::WriteSet;
 use crate::read::snapshot::Snapshot;
 use crate::repair::holes::{RANGES_MAX, column_of_salvage, places_named_by};
@@ -40,20 +39,6 @@ impl Snapshot {
 impl Store {
     /// Has the salvage's `draft` say that it stands for the writes at `places`.
     pub(super) fn note_reannounced(&self, places: &DotSet, draft: &mut WriteSet) -> Result<()> {
-        self.name_places(row_of, places, draft)
-    }
-
-    /// Has it say that it has the very cells that were at `places` (`gc/second_dots.rs`).
-    pub(super) fn note_adopted(&self, places: &DotSet, draft: &mut WriteSet) -> Result<()> {
-        self.name_places(record_of_salvages, places, draft)
-    }
-
-    fn name_places(
-        &self,
-        row_of: fn(ScopeId) -> RowKey,
-        places: &DotSet,
-        draft: &mut WriteSet,
-    ) -> Result<()> {
         let snapshot = self.snapshot();
         let column = column_of_salvage(self)?;
         for scope in &places.scopes() & draft.scopes() {
