@@ -19,6 +19,7 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [Compaction in a burst, and a short way for plain rows](merge-bursts.md)
 - [Removing passes from a merge](merge-passes.md)
 - [What a resync costs besides storing rows](merge-flat.md)
+- [What a tablet spends outside the merge](wire-cpu.md)
 - [Counting a merge's work](merge-work.md)
 - [Small commits](small-commits.md)
 - [One large COPY, and enrolment](copy.md)
