@@ -19,10 +19,15 @@ Our first guess, from the final row alone, was that a later update's mark had be
 
 ## SETTLE-2 (open)
 
-A salvage also gives updates new dots, and the same follows. Seed 32090341 of `a_salvage_leaves_no_deleted_row_alive` fails for it, in 10 of 24 runs on busy cores and in none of 12 on idle ones.
+A salvage also gives updates new dots, and the same follows. Seed 32090341 of `a_salvage_leaves_no_deleted_row_alive` failed for it, in 10 of 24 runs on busy cores and in none of 12 on idle ones.
 Where its damage falls differs from run to run. The code from before STORE-403's fix failed it in 1 of 16.
 
-A salvage already names the old places of what it has announced again, and we began to judge by those. But it can put an update at one dot with its row's root, and a node that has collected the row drops all of that dot.
-The update's original would then be erased although no delete had seen it. That would trade a needless entry for a loss. An exact record needs each row and version, for millions of rows.
+A salvage already names the old places of what it has announced again, and we began to judge by those. But it could put an update at one dot with its row's root, and a node that has collected the row drops all of that dot.
+The update's original would then have been erased although no delete had seen it. That was a loss by itself ([STORE-404](store-404-a-salvaged-root-shared-its-dot.md)).
+
+With that fixed, we had a salvage write a record like that of a settled transaction, and the test passed. **It lost a value, and was taken out.** In seed 46000373 the original replaced the salvaged copy, and a second salvage lost the original and took its lane back.
+The node then had the record and no trace of the update, and erased it when it came again. So "has the record" does not mean "has had the update, or what ended it" once any salvage has lost something.
+
+The same holds for SETTLE-1's record, which had been distrusted only where a scope has holes. It now counts only in a fleet that has listed no loss. That is by reasoning, and has no test of its own.
 
 `an_update_that_a_salvage_has_announced_again_is_not_listed_if_its_delete_saw_it` is expected to fail.

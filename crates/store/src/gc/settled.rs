@@ -32,6 +32,6 @@ pub(crate) fn was_ended(snapshot: &Snapshot, stored: &Document, write: &Cell) ->
         return Ok(false);
     }
     let record = snapshot.document(record_of_settling(write.scope, write.version.transaction()))?;
-    // A salvage may have lost the settled copy.
-    Ok(record.has_fragment(write.scope) && snapshot.holes(write.scope)?.is_empty())
+    // A salvage, here or where this node had its rows from, may have lost the copy or whatever had replaced it.
+    Ok(record.has_fragment(write.scope) && !snapshot.has_had_losses())
 }

@@ -26,7 +26,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use siding_store::{Dependency, Doubt, Head, Item, NodeId, ScopeId, ScopeSet, Seq};
+use siding_store::{Dependency, Doubt, Head, Item, NodeId, NodeRole, ScopeId, ScopeSet, Seq};
 
 use crate::apply::doubts::{Doubter, covered_by};
 use crate::apply::losses::Warnings;
@@ -181,6 +181,11 @@ impl<'a> Judge<'a> {
             };
             waiting.extend(others.extract_if(.., helps));
         }
+        // Any other node's wait for lost writes ends with a full depot's.
+        if self.authority.role(&self.view.borders.node()) == NodeRole::FullDepot {
+            let warnings = Warnings::of(self.view, self.authority)?;
+            awaited.extend(group.iter().flat_map(|it| warnings.awaited(it)));
+        }
         // The furthest of each lane stands for the rest.
         awaited.sort_unstable_by(|one, other| other.cmp(one));
         awaited.dedup_by_key(|dependency| (dependency.scope, dependency.writer));
@@ -226,7 +231,9 @@ impl<'a> Judge<'a> {
     /// The reach of `lane` with all whole snapshots that are staged here.
     pub(crate) fn surviving_position(&self, lane: Lane) -> Result<Seq> {
         let whole = self.whole_snapshots(self.view.transfers.iter().collect())?;
-        Ok(reach(lane, self.view.applied(lane)?, &whole))
+        // A salvaged node's heads cover what it has lost.
+        let sound = Warnings::of(self.view, self.authority)?.sound_in(lane, &whole);
+        Ok(reach(lane, self.view.applied(lane)?, &sound))
     }
 
     /// The furthest dependency in each lane of the transfers that are held back, if it is not applied.
@@ -368,20 +375,21 @@ impl<'a> Judge<'a> {
         mut left_out: BTreeMap<TransferId, Blocker>,
         scopes_of: impl Fn(&[&Transfer]) -> ScopeSet,
     ) -> Result<Group<'a>> {
+        let mut warnings = Warnings::default();
         if self.heeds_dependencies {
-            let warnings = Warnings::of(self.view, self.authority)?;
-            transfers.retain(|it| {
-                let blocker = warnings.blocker(it).filter(|_| !it.is_applying());
-                left_out.extend(blocker.map(|blocker| (it.id, blocker)));
-                blocker.is_none()
-            });
+            warnings = Warnings::of(self.view, self.authority)?;
         }
         loop {
             let scopes = scopes_of(&transfers);
             let mut join = Join::new(self, &transfers);
             let mut kept = Vec::new();
             for &transfer in &transfers {
-                match self.first_blocker(transfer, &kept, &scopes, &mut join)? {
+                let loss = warnings.blocker(self.view, transfer, &transfers);
+                let blocker = match loss.filter(|_| !transfer.is_applying()) {
+                    None => self.first_blocker(transfer, &kept, &scopes, &mut join)?,
+                    loss => loss,
+                };
+                match blocker {
                     Some(blocker) => _ = left_out.insert(transfer.id, blocker),
                     None => kept.push(transfer),
                 }
