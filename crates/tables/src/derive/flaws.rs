@@ -5,7 +5,7 @@ use siding_values::{NoSession, Value, cell};
 use smallvec::SmallVec;
 
 use crate::schema::catalog::identity::{COLUMN_CELLS, WITNESS_CELLS};
-use crate::schema::catalog::{Catalog, Expression, Oid, Table};
+use crate::schema::catalog::{Catalog, Column, Expression, Oid, Table};
 use crate::schema::large::ByteUse;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{LazyRow, RowBuffers, cell_for_overwritten, evaluate};
@@ -55,7 +55,8 @@ pub(crate) enum Loss {
 }
 
 /// An erased cell has no bytes at all.
-fn is_null(bytes: &[u8]) -> bool {
+#[inline]
+pub(super) fn is_null(bytes: &[u8]) -> bool {
     bytes.is_empty() || cell::is_null(cell::split_conversion(bytes).1)
 }
 
@@ -91,6 +92,24 @@ pub(crate) fn listed_cells(catalog: &Catalog, key: RowKey, document: &Document) 
         }
     }
     listed
+}
+
+/// For each column, whether a write of it can change what [`in_row`] finds, although both values are neither NULL nor
+/// large. A write of a cell that is no column's always can.
+pub(super) fn watched_columns(table: &Table) -> Vec<bool> {
+    let (layout, columns) = (&table.layout, &table.columns);
+    let is_converted = |it: &Column| it.storage.retyped || it.storage.fill.is_some();
+    // A fence can rest on any column, and any write ends a row's exemption from a check.
+    let watches_all = !layout.sums.is_empty()
+        || columns.iter().any(is_converted)
+        || layout.checks.iter().any(|check| check.since.is_some());
+    let mut positions = Vec::from_iter(layout.choices.iter().map(|choice| choice.position));
+    positions.extend(layout.checks.iter().flat_map(|check| &check.inputs));
+    for generated in columns.iter().filter_map(|it| it.generated.as_ref()) {
+        positions.extend(generated.bound.columns());
+    }
+    let is_watched = |position| watches_all || positions.contains(&position);
+    (0..columns.len()).map(is_watched).collect()
 }
 
 pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
@@ -163,7 +182,8 @@ pub(crate) fn in_row_except(
             flaws.push(Flaw::Retired(retired.cell));
         }
     }
-    for cell in document.cells() {
+    let has_witness_cells = document.may_reach_column(ColumnId(WITNESS_CELLS.start));
+    for cell in document.cells().iter().take_while(|_| has_witness_cells) {
         if WITNESS_CELLS.contains(&cell.column.0)
             && table
                 .layout
