@@ -11,9 +11,9 @@ IDS = "SELECT id FROM readings"
 
 
 def harm(rng, node):
-    """One file or two are spoilt, cut short or lost."""
+    """Up to three files are spoilt, cut short or lost."""
     done = []
-    for kind in rng.sample(["log", "log", "sst", "sst", "seg"], rng.choice([1, 2])):
+    for kind in rng.sample(["log", "log", "sst", "sst", "seg", "seg"], rng.choice([1, 2, 3])):
         if files := [path for path in sorted((node.dir / "rows").glob(f"*.{kind}")) if path.stat().st_size]:
             path, how = rng.choice(files), rng.choice(["flip", "cut", "lose"])
             data = path.read_bytes()
