@@ -156,7 +156,7 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [What the bug pages had left](remainders.md), and [the evidence for the open bugs](open-reports.md)
 - [What became of each known bug and limit of 0.4.0](account.md)
 - [Putting the checks of the promises into CI](stricter-checks.md)
-- [The independent check of 0.7.0](checks-0.7.0.md)
+- [The independent check of 0.7.0](checks-0.7.0.md), and [attempts to break its last changes](breaking-0.7.0.md)
 - [Runs against PostgreSQL and other projects' suites](compatibility-runs.md)
 - [A manual for strangers](manual.md)
 - [The work that followed 0.4.0](after-0.4.0.md)

@@ -78,3 +78,6 @@ comments, and the chain is a function of plain steps. `Transaction::write_out` i
 | Keep steps for old releases on their features' pages | They moved to the changelog, under their release. Its lists of old fixes went, since [bugs/](bugs) has them. |
 
 `91728d2f` has the long pages. A test now checks every link and anchor. The first shortening of `lab.md` dropped about ten targets that still stand, and they were put back.
+
+A second model then read the guarantees, corner cases, protocol, upgrading and security pages before and after. It put back about fifteen facts. Three were in the guarantees: a write beats what its node had received,
+a moved row's files stay on its old depots, and a rounding that cannot come back is not listed. It did not compare the other pages, or the protocol's dropped details with the source's comments.
