@@ -30,7 +30,8 @@ It does not cover: attachments, strict nodes, wrong clocks or changes of a table
 | [SEASONS-5](bugs/seasons-5-a-depots-own-transaction-is-lost-in-a-restore.md) | After a restore, a tablet's work is held back for half of a transaction that no client made. | Tracing an old failure | Open |
 | SEASONS-6 | On a tight disk, `VACUUM FULL` beside large merges failed with `58030`, with 170 MB free. | The case of power cuts among segments | Fixed |
 
-**SEASONS-6.** An old table was still there after RocksDB's compaction of everything. Our guess is that another compaction had moved it, since it happened only with levels. The store now goes again, up to four times.
+**SEASONS-6.** An old table was still there after RocksDB's compaction of everything. We guessed at a race with another compaction, and went again up to four times. A stress run then failed just the same.
+RocksDB's source had the cause: `ForceOptimized` skips the tables that it has just written, and gives up if a whole portion of the last level is such. A tight disk has small portions. `Force` skips none, and so writes some twice. The retry is gone.
 
 **SEASONS-3.** A cell names its writer, and only a head names that writer's node. The new row is in a period where the writer has no head, so the look-up fell back on whoever had placed the cell.
 It now gets the list of authors that a moved row has. That costs depots 40 bytes a row and author, before compression. To look in the region's own heads would have cost nothing, but the store cannot tell which scope that is.

@@ -8,6 +8,7 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import power
 import psycopg
@@ -167,6 +168,34 @@ def work_and_lose_power(f, depot, tablet):
     f.agree([depot, tablet], [DIGEST])
     f.sound()
     f.note(cuts, "power cuts,", sum(it.count for it in clients), "commits")
+
+
+@by_hand("it takes a minute of several cores, and failed in two of four runs")
+@case("stuck", "SEASONS-6")
+def vacuum_full_rewrites_every_table_of_a_tight_disk_beside_large_writes(f):
+    f.opts.tablet_cache_mb = "16"
+    (depot, tablet), over = f.pair(*SCHEMA), threading.Event()
+
+    def work(client):
+        while not over.is_set():
+            with suppress(psycopg.OperationalError), connect(client.node.port) as conn:
+                client.work(conn, over.is_set)
+
+    tablet.stop()
+    with small_disk(f, tablet, 250), ThreadPoolExecutor(4) as pool:
+        tablet.start()
+        threads = [pool.submit(work, Client(f, number, node)) for number, node in enumerate([depot, depot, tablet, tablet])]
+        try:
+            for count in range(20):
+                time.sleep(1)
+                # A node chooses levels when it starts.
+                if count % 2:
+                    tablet.kill(), tablet.start()
+                f.require(not (refusal := answer(tablet, "VACUUM FULL")), f"vacuums: {refusal}")
+        finally:
+            over.set()
+    for thread in threads:
+        thread.result()
 
 
 def harm_segments(rng, node):

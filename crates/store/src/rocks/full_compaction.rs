@@ -13,9 +13,6 @@ use crate::rocks::health::RESERVED_BYTES;
 /// RocksDB deletes replaced files in the background, once no cursor has them.
 const DELETION_PATIENCE: Duration = Duration::from_secs(2);
 
-/// With levels, a pass can miss a table while other compactions are moving tables beside it.
-const PASSES_MAX: u32 = 4;
-
 impl Engine {
     /// Levels go a few files at a time, but tiers all at once. A compaction that fills the disk would stop all writes.
     pub(crate) fn check_room_to_compact_all(&self) -> Result<()> {
@@ -29,21 +26,18 @@ impl Engine {
     pub(crate) fn compact_all(&self) -> Result<()> {
         let _running = self.full_compaction.lock();
         let old_tables = self.db.live_files().map_err(from_rocksdb)?;
+        self.check_room_to_compact_all()?;
         let mut options = CompactOptions::default();
-        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+        // `ForceOptimized` takes the last level in portions, and ends at the first that has only tables of this very compaction.
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::Force);
         options.set_exclusive_manual_compaction(false);
-        for pass in 1.. {
-            self.check_room_to_compact_all()?;
-            (self.db).compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+        (self.db).compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
 
-            // The binding does not pass an error on.
-            let tables = self.db.live_files().map_err(from_rocksdb)?;
-            let is_old = |table: &LiveFile| old_tables.iter().any(|old| old.name == table.name);
-            if !tables.iter().any(is_old) {
-                break;
-            } else if pass == PASSES_MAX {
-                return Err(Error::Io("a compaction was cut short".to_owned()));
-            }
+        // The binding does not pass an error on.
+        let tables = self.db.live_files().map_err(from_rocksdb)?;
+        let is_old = |table: &LiveFile| old_tables.iter().any(|old| old.name == table.name);
+        if tables.iter().any(is_old) {
+            return Err(Error::Io("a compaction was cut short".to_owned()));
         }
         self.parking.close_all();
         let path = |table: &LiveFile| self.db.path().join(table.name.trim_start_matches('/'));
