@@ -73,3 +73,7 @@ Which items differ was not found out. So that case allows a repair once a featur
 
 The mixed fault run, with 9 nodes for 40 s, passed seeds 2 to 6 and 10 to 13, and failed seed 7 as told above. After that fix seeds 2, 3, 7 and 8 passed, and so did 40 upgrades in a row
 of a depot with three tablets. A seed does not replay a run, so that is no proof of the cause. A mixed `week-end` was run only at a tiny size, to check its answers, and has not been timed.
+
+**It also comes with no feature enabled, rarely.** With [the quicker decoder](wire-cpu.md) and other changes of that time, 2 of 31 runs on a busy machine needed a repair, against none of 30 at `91728d2f`. That is too few to tell the two apart.
+In the run whose folders were kept, the head office warned in the millisecond in which it applied a tablet's batch with a delete and two updates, a second after the regional depot's upgrade.
+`siding.check()` found nothing on the three depots, and their histories show no later change. The cause is not known.

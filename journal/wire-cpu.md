@@ -33,7 +33,7 @@ In chunks of 4,096 it went from 1.69 and 2.02 µs to 1.40 and 1.70. Encoding gai
 - Learning is one multiplication, from tables. Refilling calls nothing, so the coder's state stays in registers.
 - A word is copied with its space as 16 bytes. The walk holds its table and column instead of finding them again for each cell.
 
-The chunks are the same byte for byte. Both decoders also gave the same items and verdicts for 300 damaged chunks.
+The chunks are the same byte for byte. Both decoders also gave the same items and verdicts for 5,300 damaged chunks.
 
 ## Reading the week
 
