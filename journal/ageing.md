@@ -83,7 +83,7 @@ so the open defect could not be updated (BALLAST-2). To test `unless` there woul
 **The only copy stays in sight.** The same check had an overdue tablet hear of a cut-off from a mate. It hid the period, and with it an open defect that no other node had (BALLAST-1). It now waits for a depot. A tablet
 that reaches one [carries its own inserts](bugs/ballast-1-undelivered-open-work-is-hidden.md#once-it-has-delivered) before it hides the period.
 
-**Not done.** A carried row still has a signature of its own, which was most of the study's 144 bytes.
+[What grows with the years](years.md) has the cost of a carried row.
 
 ## Regional depots
 
