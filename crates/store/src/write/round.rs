@@ -280,13 +280,6 @@ impl<'a> Round<'a> {
         };
         for &key in children {
             let child = self.peek(key);
-            // What is left of a parent that has been collected beside the child may say that it is where it was before.
-            if let Some((parent, scope)) = followed_parent(child).zip(child.scope())
-                && self.peek(parent).is_deleted()
-                && self.now.has_death_record(scope, parent)?
-            {
-                continue;
-            }
             let dragged = followed_parent(child).and_then(|parent| {
                 let parent = self.peek(parent);
                 let to = scope_under(child, parent, schema.has_own_periods(key.table))?;

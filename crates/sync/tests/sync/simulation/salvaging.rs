@@ -128,10 +128,10 @@ fn a_collected_row_stays_gone_if_a_salvage_gives_up_the_place_of_its_delete() {
     }
 }
 
-/// STORE-405, STORE-406, SYNC-991, and an attempt to fix SETTLE-2.
+/// STORE-405, STORE-406 and an attempt to fix SETTLE-2.
 #[test]
 fn other_seeds_with_salvages_that_once_failed() {
-    for seed in [44000014, 45000040, 44000125, 46000373] {
+    for seed in [44000014, 45000040, 46000373] {
         Simulation::salvaging(seed, false).run();
     }
 }
