@@ -1,7 +1,7 @@
 # Attempts to break the last changes of 0.7.0
 
-A model that wrote none of these changes read them, and then crossed them with other features on real nodes, on two cores. **It found no fault in them.**
-The runs were small: 300,000 rows at most, five nodes, and folders in memory. Most used the builds of `d33bcb42` and `3ba60173`, and the rest a build of the change's own branch.
+A model that wrote none of these changes read them, and then crossed them with other features on real nodes, on two cores. **It found no fault in them**, and one older bug, [a needless repair](bugs/sync-992-a-late-update-of-a-half-collected-row-takes-a-repair.md).
+The runs were small: 300,000 rows at most, six nodes, and folders in memory. Most used the builds of `d33bcb42`, `3ba60173`, `d9baf33e` and `41470fb3`, and the rest a build of the change's own branch.
 
 ## What was tried
 
@@ -9,9 +9,9 @@ Three files of cases came of it. They are run by hand, with any seed.
 
 | change | attempt | runs |
 | --- | --- | --- |
-| [Deriving by plan](merge-work.md), [the head start](first-copies.md), [the decoder](wire-cpu.md) | `cases_sync_odd_rows.py`. Four nodes write the same rows apart, in a table with 18 indexes of every kind and one with 140 columns. There are sums, checks, large values, moves, cascades and 14 kinds of migration. A node is killed as they meet, and a new one takes a first copy. Rows, lists and fingerprints must agree, and each index with a scan. In all runs but one, two nodes are of 0.6.0, whose code is a second opinion. | 7, with 28 rounds |
-| [An idle tablet's folding](depot-work.md) | `cases_store_idle_tablets.py`. Commits, power cuts, stops, `VACUUM FULL`, an open snapshot or a returning link meet the fold's first file. The disk has from 150 down to 11 MB free. The tablet must then come to rest. | 3 |
-| [A salvage's head for lost deletes](bugs/store-402-a-salvage-brought-back-a-collected-row.md) | `cases_salvage_random.py`. Up to three files are spoilt, cut or lost after a collection. The fear was that the new head sends a live set to every peer, and so spreads a loss. We did not count how many salvages wrote that head. | 33, with 99 salvages |
+| [Deriving by plan](merge-work.md), [the head start](first-copies.md), [the decoder](wire-cpu.md) | `cases_sync_odd_rows.py`. Four nodes write the same rows apart, in a table with 18 indexes of every kind and one with 140 columns. There are sums, checks, large values, moves, cascades and 14 kinds of migration. A node is killed as they meet, and a new one takes a first copy. Rows, lists and fingerprints must agree, and each index with a scan. In all runs but one, two nodes are of 0.6.0, whose code is a second opinion. | 9, with 38 rounds |
+| [An idle tablet's folding](depot-work.md) | `cases_store_idle_tablets.py`. Commits, power cuts, stops, `VACUUM FULL`, an open snapshot or a returning link meet the fold's first file. The disk has from 150 down to 11 MB free. The tablet must then come to rest. | 5 |
+| [A salvage's head for lost deletes](bugs/store-402-a-salvage-brought-back-a-collected-row.md) | `cases_salvage_random.py`. Up to three files are spoilt, cut or lost after a collection. The fear was that the new head sends a live set to every peer, and so spreads a loss. We did not count how many salvages wrote that head. | 45, with 135 salvages |
 
 The rest were scripts that were not kept.
 
@@ -32,6 +32,7 @@ The rest were scripts that were not kept.
 - **A check that reads the clock.** The manual said that it is judged at the row's last write, so skipping writes of other columns would have been wrong. It goes by its own columns, and the manual now says so.
 - **Compaction seemed to stay off after a full disk.** We had read RocksDB's `OPTIONS` file. By its source, RocksDB applies a setting before it tries to write that file, so only the file was out of date.
 - **The lists differed after a `DROP`.** Only full depots show a `removed` entry.
+- **We took SYNC-992 for the rare repair of the upgrade's case**, and said so before we had read that run's history. It does not fit.
 - **Our first runs tested no head start at all**, since they had one core. The case now says whether each copy had one.
 
 ## Seen, and left
