@@ -29,6 +29,10 @@ It does not cover: attachments, strict nodes, wrong clocks or changes of a table
 | SEASONS-4 | `siding.retire` deleted the parent of a row that its own transaction had inserted. | A case | Fixed: `25001` |
 | [SEASONS-5](bugs/seasons-5-a-depots-own-transaction-is-lost-in-a-restore.md) | After a restore, a tablet's work is held back for half of a transaction that no client made. | Tracing an old failure | Open |
 | SEASONS-6 | On a tight disk, `VACUUM FULL` beside large merges failed with `58030`, with 170 MB free. | The case of power cuts among segments | Fixed |
+| SEASONS-7 | A late edit during `siding.retire` spared its period, but not the rows that this referred to. The retiring depot alone never listed the orphan. | Seed 22 | Fixed |
+
+**SEASONS-7** had two causes. A period that was spared still counted as going when the later ones were judged. And a node's own commits leave no notes for the checker of keys, since their statements
+have checked. These deletes now leave them.
 
 **SEASONS-6.** An old table was still there after RocksDB's compaction of everything. We guessed at a race with another compaction, and went again up to four times. A stress run then failed just the same.
 RocksDB's source had the cause: `ForceOptimized` skips the tables that it has just written, and gives up if a whole portion of the last level is such. A tight disk has small portions. `Force` skips none, and so writes some twice. The retry is gone.

@@ -5,7 +5,7 @@ import threading
 import time
 
 import psycopg
-from rig import answer, case, until
+from rig import answer, case, connect, until
 from steps_ageing import ROWS, RULES, SCHEMA, Calendar, having, work
 from steps_sync import back_up, comes_to, restore, siding
 
@@ -143,3 +143,20 @@ def retiring_does_not_take_the_parent_of_its_own_transactions_row(f):
     pass_weeks(clock, office)
     state = office.state(f"INSERT INTO readings VALUES (2, 1); {retire(f, 'archive')}")
     f.expect(state == "25001" and answer(office, ROWS) == having(1), f"refused: {state}, and the office has {answer(office, ROWS)}")
+
+
+@case("wrong", "SEASONS-7")
+def a_period_that_is_written_while_it_is_retired_keeps_what_it_refers_to(f):
+    clock = Calendar(f)
+    office = clock.office(*SCHEMA, "CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, visit int REFERENCES visits, at timestamptz, note text)",
+                          "SELECT siding.set_scope_column('defects', 'region')", *RULES, "SELECT siding.set_retention('defects', '21 days', 'at')",
+                          "INSERT INTO visits (id, region, at) VALUES (1, 3, now() + interval '14 days'), (2, 3, now() + interval '14 days')",
+                          "INSERT INTO defects VALUES (1, 3, 1, now())")
+    pass_weeks(clock, office)
+    with connect(office.port) as conn:
+        conn.execute("BEGIN; UPDATE defects SET note = 'not in the archive'")
+        (caller := threading.Thread(target=office.rows, args=(retire(f, "archive"),))).start()
+        f.require(until((f.dir / "archive").exists, 60), "set-up: there is no archive")
+        conn.execute("COMMIT")
+    caller.join()
+    comes_to(f, "stays", office, "SELECT v.id, d.note FROM visits v FULL JOIN defects d ON d.visit = v.id", [("1", "not in the archive")], 0)

@@ -50,24 +50,29 @@ impl Database {
         // No row leaves the tablets before those that refer to it, so this order keeps the foreign keys.
         periods.sort_unstable_by_key(|it| it.week());
         drop(snapshot);
-        let all = Arc::new(BTreeSet::from_iter(periods.iter().copied()));
-        let judge = |judged: &[ScopeId], incomplete: &[RowKey]| {
+        let mut going = Arc::new(BTreeSet::from_iter(periods.iter().copied()));
+        let judge = |going: &Arc<_>, judged: &[ScopeId], incomplete: &[RowKey]| {
             let (snapshot, incomplete) = (self.background_snapshot(), incomplete.iter().copied());
-            not_to_be_retired(self.store(), &snapshot, (&all, judged), incomplete, check)
+            not_to_be_retired(self.store(), &snapshot, (going, judged), incomplete, check)
         };
         without_writers(caller, || Ok(()))?;
-        let mut kept = judge(&periods, &Vec::from_iter(lacking.iter().map(|it| it.row)))?;
+        let incomplete = Vec::from_iter(lacking.iter().map(|it| it.row));
+        let mut kept = judge(&going, &periods, &incomplete)?;
 
         let mut retired = Retired::default();
         for period in periods {
             let outcome = without_writers(caller, || {
                 // Clients may have referred to its rows since.
-                kept.extend(judge(&[period], &[])?);
+                kept.extend(judge(&going, &[period], &[])?);
                 self.retire_period(period, archived, &kept, check)
             });
             match outcome? {
                 Some(rows) => retired.rows += rows,
-                None => retired.changed_periods += 1,
+                None => {
+                    // Its rows stay, and so must those of later periods that they refer to.
+                    Arc::make_mut(&mut going).remove(&period);
+                    retired.changed_periods += 1;
+                }
             }
         }
         retired.kept = kept.len() as u64;
@@ -88,6 +93,8 @@ impl Database {
             heads(&stored).map_err(from_store)? == heads(archived).map_err(from_store)?;
         let (mut draft, mut count) = (store.draft(&stored), 0);
         draft.skip_gate();
+        // No lock keeps a merge from bringing a row that refers to these, and that must be listed.
+        draft.keep_notes();
         for item in stored.item_keys(period, Dot::MIN..=Dot::MAX) {
             check()?;
             let (place, key) = item.map_err(from_store)?;
