@@ -76,4 +76,4 @@ of a depot with three tablets. A seed does not replay a run, so that is no proof
 
 **It also comes with no feature enabled, rarely.** With [the quicker decoder](wire-cpu.md) and other changes of that time, 2 of 31 runs on a busy machine needed a repair, against none of 30 at `91728d2f`. That is too few to tell the two apart.
 In the run whose folders were kept, the head office warned in the millisecond in which it applied a tablet's batch with a delete and two updates, a second after the regional depot's upgrade.
-`siding.check()` found nothing on the three depots, and their histories show no later change. The cause is not known.
+`siding.check()` found nothing on the three depots, and their histories show no later change. It was later traced to [a relay](bugs/sync-993-a-relay-went-without-its-footing.md).

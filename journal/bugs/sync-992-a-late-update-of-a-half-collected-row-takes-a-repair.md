@@ -15,7 +15,6 @@ In the case, one depot then has two items in scope 2 and the other six. Repair g
 for some seconds, 4 of 4 runs did, within four rounds. Of 20 sequences on single rows, only the one above did.
 Nor was there one in 6 rounds in which the absent tablets only deleted, or in 8 in which no row moved while they were away.
 
-**It does not explain that case's one kept failure.** We first thought so. But in that run's history no row was moved out of scope 1 and deleted beside a late update. Its suspect is a row from scope 2 that a tablet deleted
-in scope 1, two seconds before the warning. That repair is still not traced.
+**It does not explain that case's one kept failure.** We first thought so. But in that run's history no row was moved out of scope 1 and deleted beside a late update. That case's traced repairs were all [SYNC-993](sync-993-a-relay-went-without-its-footing.md).
 
 **Tests.** `late_update_needs_no_repair_if_only_one_depot_has_collected_its_row` is expected to fail. `late_update_is_listed_if_only_one_depot_has_collected_its_row` checks the result.

@@ -31,6 +31,7 @@ use crate::blobs::may_read;
 use crate::error::Result;
 use crate::fanout::relay::Relay;
 use crate::proto::manifest::{Lane, Manifest, Part, Span};
+use crate::reconcile::sets::position;
 use crate::session::waste::is_mostly_replaced;
 use crate::staging::files::OpenFile;
 
@@ -211,7 +212,7 @@ impl Backlog {
         Ok(())
     }
 
-    /// Has it use `relays`, which its snapshot has applied. The peer is sent `scopes`, and has been sent the snapshot `sent` of `store`.
+    /// Has it use `relays`, whose spans its snapshot covers. The peer is sent `scopes`, and has been sent the snapshot `sent` of `store`.
     pub(crate) fn use_relays(
         &mut self,
         relays: Vec<Arc<Relay>>,
@@ -227,6 +228,14 @@ impl Backlog {
             let Some(cut) = cut.filter(|_| !relay.has_moves && self.is_wanted(&relay)) else {
                 continue;
             };
+            // The snapshot may have its spans from elsewhere, such as a parcel, and lack what it left out.
+            for head in &relay.conditions {
+                if scopes.contains(head.scope)
+                    && position(&self.snapshot, head.lane())? < head.position
+                {
+                    continue 'relays;
+                }
+            }
             // The peer would wait in vain for a value that has been overwritten.
             for id in &relay.blobs {
                 if !self.snapshot.refers_to(id)? || !may_read(&self.snapshot, *id, scopes)? {

@@ -10,6 +10,7 @@ use crate::collection::{collect, collect_hastily, delete, relocate};
 use crate::fleet::{Fleet, TABLE, Tuning, UNIQUE_TABLE, VALUE, scope};
 use crate::ledger::lost_updates;
 use crate::link::Step;
+use crate::relays::settle_without;
 use crate::undertaker::tombstones;
 
 const DEPOT: usize = 0;
@@ -840,4 +841,42 @@ fn a_witness_forgets_after_a_year_although_it_makes_no_further_record() {
     delete(&mut fleet, TABLET, &plain);
     collect_hastily(&fleet, TABLET);
     assert_eq!(records_of_last_writes(&fleet, TABLET), BTreeSet::new());
+}
+
+/// The tablet's second batch has the reissuer's head and no rows, since its first has those at their own dots.
+#[test]
+fn a_batch_that_a_parcel_has_overtaken_is_not_relayed_without_the_one_before_it() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "a"]);
+    fleet.insert(DEPOT, "a", 1);
+    let [upload, _] = [TABLET, MATE].map(|node| fleet.connect(node, DEPOT));
+    fleet.settle();
+    fleet.urgently(TABLET, |it, draft| {
+        for key in 0..3000u32 {
+            it.add(TABLET, draft, in_scope('a'), &key.to_be_bytes());
+        }
+    });
+    fleet.nodes[&TABLET].replica.set_alone(true);
+    let now = fleet.now;
+    let batch = [
+        Step::SendControl,
+        Step::DeliverControl,
+        Step::TakeJob,
+        Step::RunJob,
+    ];
+    let packing = [Step::HandleParcels, Step::SendParcel];
+    for steps in [&batch[..], &packing, &batch, &Step::AHEAD_OF_BATCHES] {
+        while fleet.link(upload).exhaust(steps, now).unwrap() {}
+    }
+    // Both batches arrive while the parcel is being merged.
+    let parcel = fleet.nodes[&DEPOT].replica.next_apply_task(now).unwrap();
+    let mut merging = settle_without(&mut fleet, &[DEPOT], |_| true);
+    parcel.run().unwrap();
+    merging.extend(settle_without(&mut fleet, &[DEPOT], |_| true));
+    assert!(!merging.is_empty());
+    assert_eq!(fleet.heads(MATE), fleet.heads(DEPOT));
+    assert_eq!([DEPOT, MATE].map(|node| fleet.rows(node)), [3001; 2]);
+    for task in merging {
+        task.run().unwrap();
+    }
+    fleet.assert_all_agree_in_the_end();
 }
