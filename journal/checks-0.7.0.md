@@ -23,7 +23,7 @@ It does not cover: attachments, strict nodes, wrong clocks or changes of a table
 
 | Bug | What the user saw | Found by | State |
 | --- | --- | --- | --- |
-| [SEASONS-1](bugs/seasons-1-carried-work-leaves-during-a-merge.md) | A tablet that had been away for five weeks lacked its old open defects while it merged its backlog. | Two of the first five runs | Fixed, but for a tablet that missed the first rule |
+| [SEASONS-1](bugs/seasons-1-carried-work-leaves-during-a-merge.md) | A tablet that had been away for five weeks lacked its old open defects while it merged its backlog. | Two of the first five runs | Fixed, in two steps |
 | SEASONS-2 | `COMMIT` failed with `42501`, a lack of rights, if an edited row's period had left since the statement. | Three of those | Fixed: `55000` |
 | SEASONS-3 | Rows from before a large table's first rule, and their lost updates, were then said to be written by the head office. | A case | Fixed |
 | SEASONS-4 | `siding.retire` deleted the parent of a row that its own transaction had inserted. | A case | Fixed: `25001` |
@@ -54,8 +54,27 @@ Each was tried once on real nodes. The first three are kept as cases.
 - **`siding.retire`.** On two depots that are apart. While the other depot reopens and refers to the rows, which is listed. Its undo. Archives on a full disk, or behind a link into the data folder.
 - **The office's view.** A tablet of 0.6.0 that is too old, behind a regional depot: its time stands while it is away, and it is wiped when told. In the runs, `delivered_through` covered about 50,000 sightings of commits each, and none was missing.
 - **The shortcut for grown trails.** By reading, it can only leave a mark behind. So the runs ask that every node ends with nothing undelivered and `siding.is_safe()`, and that a depot has what `reached_depot()` vouches for.
+- **Resumed failover.** Only the five cases of returning crews were run, with a new seed, after the work on speed.
+- **The work on speed.** Six seeds of random updates on three nodes, in tables with most kinds of index and constraint. First copies met changes of the schema and kills, and answers, lists of conflicts and
+  `siding.check()` agreed. With the deaths at an `fsync` working again, three runs of `rush.py` passed, two of them after the change to the watermark. So did the power cuts among segments, but for SEASONS-6.
+- **A full depot's wait for a salvaged tablet's lost writes.** A release on either of two depots ends it on both, and the author can still deliver afterwards. To revoke the author does not end it, if the depot has no head of that writer.
 
-Resumed failover was not tried apart from the runs, whose tablets with two depots lose one in mid-transfer by chance. It has had [a check](failover.md) of its own.
+## The runs
+
+Thirty runs of `seasons.py` were made while the product was changing, on four cores of a busy machine. Twelve failed.
+
+| Seeds | Cause |
+| --- | --- |
+| 1, 4 | SEASONS-1. Seed 1 also met SEASONS-2, and seed 4 the first mistake below. |
+| 3, 5, 6, 12, 12 | SEASONS-2, on builds without its fix. |
+| 22 | SEASONS-7. |
+| 9, 10, 1 | The checker's other three mistakes. |
+| 6 | **Not traced.** The fleet counted as agreed only after 80 s, and up to 114 s more passed in that last comparison or before the first. |
+
+In that last run the logs show no merge after the first 25 s. One of seed 12's runs had comparisons of 38 and 50 s that found nothing amiss. So some query may wait for long after large carries, as in KNOWN-15.
+The run now records each query that takes over 3 s. Six runs were made with a debugger ready for any of over 8 s, and none was that slow.
+
+The tests that others changed meanwhile were read, and none was found weaker.
 
 ## The checker's own mistakes
 
