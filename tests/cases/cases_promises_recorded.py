@@ -6,9 +6,9 @@ from pathlib import Path
 from rig import case
 
 
-def finds_no_violation(f, program, *more):
+def finds_no_violation(f, program):
     """The run's folder is beside the case's, so that a failed one outlasts the case."""
-    options = ["--bin", f.opts.bin, "--seed", str(f.opts.seed), "--ports", f.opts.ports, "--dir", f.dir.parent, "--seconds", "20", *more]
+    options = ["--bin", f.opts.bin, "--seed", str(f.opts.seed), "--ports", f.opts.ports, "--dir", f.dir.parent, "--seconds", "20"]
     done = subprocess.run([sys.executable, "-B", Path(__file__).with_name(program), *options], check=False)
     f.expect(done.returncode == 0, f"promises: {program} ended with {done.returncode}")
 
@@ -34,4 +34,4 @@ def a_record_of_regional_depots_keeps_every_promise(f):
 @case("held")
 def a_record_of_months_of_ageing_keeps_every_promise(f):
     """A run of seasons.py."""
-    finds_no_violation(f, "seasons.py", "--upgrade")
+    finds_no_violation(f, "seasons.py")
