@@ -248,7 +248,7 @@ impl Writes {
     }
 }
 
-/// Records which attachments a finished backup of this node has, in place of those of the last.
+/// Records which large values a finished backup of this node has, in place of those of the last.
 /// `saved` is the snapshot that it was made from, and `has_blob` says whether it has the bytes.
 pub fn note_backed_up(
     store: &Store,
@@ -286,10 +286,10 @@ pub fn note_backed_up(
             has_any = true;
         }
     }
+    // Ordinary values too: a node that cannot see the row may have the same bytes in custody, from an earlier write.
     for blob in saved.blobs(None) {
-        let (id, is_attachment) = blob?;
-        if is_attachment
-            && has_blob(id)
+        let (id, _) = blob?;
+        if has_blob(id)
             && let Some(reference) = Reference::find(saved, id)?
         {
             writes.put(key(BACKUP, id), &reference.version);

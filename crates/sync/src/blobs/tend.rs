@@ -461,6 +461,10 @@ impl Exchange {
         if record.is_some() || known.is_some() || is_written {
             state.custody.set(id, record);
         }
+        // The same bytes may once have been an ordinary value, whose offer would stand in the way of this one's.
+        if record.is_some_and(|it| !it.stage.is_safe()) {
+            state.custody.missed.remove(&id);
+        }
         if is_kept {
             state.custody.reached.remove(&id);
         }

@@ -156,7 +156,6 @@ fn unsafe_files_after_a_rewrite(is_attachment: bool) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "the backup has the file")] // Open bug: PHOTO-203
 fn a_backup_makes_an_attachment_safe_that_was_written_again_as_an_ordinary_value() {
     assert_eq!(unsafe_files_after_a_rewrite(true), 0);
     assert_eq!(

@@ -118,3 +118,15 @@ fn two_releases_agree_and_nodes_that_are_too_old_deliver() {
 fn a_strict_commit_does_not_wait_for_a_carrier_that_has_lost_its_link() {
     Simulation::releasing(32050342, false).run();
 }
+
+/// PHOTO-203.
+#[test]
+fn a_backup_ends_the_custody_of_an_orphan_whose_bytes_are_now_an_ordinary_value() {
+    Simulation::releasing(41500931, false).run();
+}
+
+/// PHOTO-204.
+#[test]
+fn an_attachment_is_offered_although_a_keeper_once_asked_for_it_as_an_ordinary_value() {
+    Simulation::releasing(41500798, false).run();
+}
