@@ -15,7 +15,6 @@
 | STRESS-3 | `commits_pass_a_merge_whose_rows_have_their_parent_moved_again_and_again` |
 | PHOTO-23 | `memory_grows_with_the_number_of_values` |
 | PHOTO-22 | `removed_photograph_of_a_moved_row_is_never_freed` |
-| PHOTO-203 | `a_backup_makes_an_attachment_safe_that_was_written_again_as_an_ordinary_value` |
 | GROWTH-4 | `a_table_adds_little_to_a_first_sync` |
 | SYNC-290 | `a_move_writes_no_more_heads_for_the_scopes_that_the_row_has_visited` |
 
