@@ -166,5 +166,6 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [Running on other kernels](platforms.md), and [on ARM, on Windows and inside an application](embedding.md)
 - [The main job at full size](full-size.md)
 - [Benchmark runs between 0.4.0 and 0.5.0](benchmark-runs-0.4.md)
+- [Benchmark runs of 0.7.0](benchmark-runs-0.7.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [What the tests found while segments came in](making-0.7.0-segments.md)

@@ -31,7 +31,7 @@ which flatters the first line. Every answer was PostgreSQL's.
 
 The last line was timed straight after PostgreSQL. Its medians are 0.82 and 1.47, and its slowest queries 0.21 (q20) and 0.08 (q37). The mean flatters TPC-DS, where nine queries are over 25 times as fast,
 probably because a condition leaves some small table empty at this scale. Three short ones got slower: q37 from 2 ms to 25, q82 from 2 to 6, and q92 from 6 to 56. That was not looked into.
-All these come from a scratch script. `siding-lab standard` has only run at a twentieth of its size.
+All these come from a scratch script. **`siding-lab standard` later gave [far lower ones](benchmark-runs-0.7.md#sql), which are those to go by.**
 
 ## A second round
 

@@ -3,7 +3,7 @@
 **Question.** With 75 tablets of half a core each and a depot of 40M rows, what does the slowest tablet wait for: its link, its own CPU, its disk or the depot?
 One machine cannot say. The tablets' shares come to 38 cores and the depot needs 8. Eleven machines of 8 cores are the fewest that give the depot its own and each region's crew one.
 
-**Answer.** For its own CPU. Rows in [segments](segments.md) and [less work for each row](merge-flat.md) took about a third off that, and it must still halve, or more on a slow machine.
+**Answer.** For its own CPU. That is now a third less than in 0.5.0, and the slowest tablet takes 1.4 to 1.6 times what its link needs. [The last table](#the-table-for-070) is the current one.
 
 ## The limit
 
@@ -63,6 +63,9 @@ A twelfth machine held the other release's depot, since no disk there has room f
 
 So the median tablet gains 30% for each row, and the slowest only a tenth in time. It was owed less than the median one, and spent half as much again on each row. We have not shown that its machine was the cause.
 
+All three pairs, with every row right in each: the slowest took 121.9, 119.8 and 120.5 s with 0.5.0, and 110.3, 91.9 and 117.0 with `caf5ed89`. **The depot's commits got slower:** their p99 was 26, 50 and 42 ms, against 36, 184 and 516.
+[The likely cause](depot-work.md) has been removed.
+
 ## What a tablet computes
 
 In the last run of the first table, of the CPU until its rows were visible:
@@ -103,7 +106,34 @@ In the second run the depot restarted once, for its small disk.
   Only the arenas have been changed, and that case was not timed again.
 - The upgrade of the depot's 40M rows took 121 s, and a tablet's 4M took 25 s with eight upgrading on one machine.
 
-## The next questions
+## The table for 0.7.0
 
-Why did the depot's commits get slower at full size, and what does each change to the merge gain there? That again takes eleven machines, and a twelfth for 0.5.0's depot.
-Then `monday`: do 3,000 tablets at 40 depots meet their targets, and does the head office keep up? [Its page](monday.md#what-one-machine-leaves-open) says why that needs twenty.
+The questions were why the depot's commits had got slower at full size, and what the later changes gain there. That again took eleven machines, and a twelfth for 0.5.0's depot. The troubled scenarios had twelve more, so as to run at the same time,
+and `monday` had [twenty](monday.md#what-one-machine-leaves-open). [Another page](benchmark-runs-0.7.md) has those runs.
+
+These are all of `week-end --stall --weak --seed 401`, and every row was right in each. The last six took turns. 0.5.0's depot restarted once in each of its runs, for its small disk, and is checked afterwards.
+The machines' test of CPU gave 0.49 to 1.00 s, and the two depots' 0.53 to 0.99. The limit is the link's 47 s, as counted above.
+
+| | 0.5.0 | `91728d2f`, profiled | 0.5.0 | `d9baf33e` | 0.5.0 | `d9baf33e` | 0.5.0 | `d9baf33e` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **The slowest tablet, s** | 98 | 81 | 117 | **73** | 101 | **70** | 96 | **64** |
+| Over the limit | 2.1 | 1.7 | 2.5 | 1.6 | 2.1 | 1.5 | 2.0 | 1.4 |
+| Download began: half, 90%, last | 1, 2, 4 | 2, 2, 4 | 2, 3, 4 | 1, 2, 4 | 1, 2, 4 | 2, 2, 4 | 1, 2, 3 | 1, 2, 4 |
+| Upload ended | 17, 21, 23 | 16, 19, 21 | 18, 27, 41 | 12, 16, 19 | 17, 20, 25 | 12, 19, 20 | 17, 20, 23 | 11, 14, 16 |
+| Download ended | 55, 72, 90 | 54, 66, 75 | 59, 76, 90 | 50, 56, 72 | 55, 72, 95 | 51, 55, 70 | 55, 69, 79 | 49, 52, 62 |
+| Shows all | 86, 92, 98 | 69, 75, 81 | 88, 112, 117 | 60, 69, 73 | 85, 94, 101 | 59, 67, 70 | 82, 90, 96 | 55, 63, 64 |
+| Tablets computing; links busy, % | 97; 54 | 97; 68 | 97; 49 | 96; 72 | 97; 54 | 94; 74 | 97; 56 | 93; 79 |
+| On disk; waiting for the depot, % | 0.6; 1.6 | 0.4; 2.1 | 3.7; 1.8 | 1.1; 2.2 | 0.4; 1.7 | 0.5; 2.8 | 0.5; 1.8 | 0.5; 2.6 |
+| µs a row: the median tablet; the last | 20; 23 | 16; 19 | 24; 27 | 17; 17 | 20; 24 | 16; 17 | 19; 23 | 13; 15 |
+| The worst tablet's, until quiet | 49 | 27 | 49 | 25 | 52 | 24 | 47 | 24 |
+| The depot shows all, s | 62 | 54 | 61 | 45 | 60 | 51 | 64 | 41 |
+| Its µs a row; until quiet | 23; 31 | 20; 23 | 25; 32 | 18; 21 | 23; 32 | 18; 23 | 24; 33 | 16; 20 |
+| Its commits: median; p99, ms | 5.7; 28 | 5.6; 44 | 5.0; 25 | 5.3; 29 | 5.2; 24 | 8.5; 47 | 6.6; 58 | 5.5; 27 |
+
+One more run, of an incremental build with only [the depot's changes](depot-work.md), took 78 s, with a p99 of 60 ms. The long stalls of the depot's commits did not come back, even before their fix. These depots began with 19 GB free, and the earlier ones with less.
+
+**Why the last were last.** Each was in a crew of eight, and so was owed a sixth more than one in a crew of seven. It also spent 4 to 18% more on a row than the median tablet, which we put down to its machine. The tail after 90% is 2 to 4 s.
+
+**What stands in the way now.** The slowest tablet needs 11 µs a row to reach its link, and takes 15 to 17. Counting showed that [a merge does nothing twice](merge-work.md), and neither does [decoding](wire-cpu.md). Each of those gained about a twentieth of a tablet's CPU in small runs.
+What is left is spread over look-ups, deriving, sorting, hashing and decoding, none of them over an eighth. Flat rows and packed index runs are reasoned to save about 1 µs each, which would still not be enough.
+With two cores the slowest takes 53 s, so the last 9 s to the target are the link's bytes and the start.
