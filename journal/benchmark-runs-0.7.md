@@ -92,12 +92,12 @@ The last change to the product is `0acf6403`. [Another page](checks-0.7.0.md) ha
 | | build | runs | failed |
 | --- | --- | --- | --- |
 | New seeds of the simulation | `41470fb3` | 9,500 | 5: [PHOTO-203](bugs/photo-203-attachment-written-again-is-never-safe.md) and [204](bugs/photo-204-an-ordinary-values-offer-hid-an-attachments.md), since fixed, and [SYNC-996](bugs/sync-996-a-key-that-a-second-delete-saw-is-listed.md) |
-| The same | `0acf6403` | 20,160 | 3, all among the 1,260 with salvages: 43480723 and 43480757 list an update wrongly, and 43510724 has a deleted row back |
+| The same | `0acf6403` | 20,160 | 3, all among the 1,260 with salvages: 43480723 and 43480757 lose an update without listing it, and 43510724 has a deleted row back. All three fail at `91728d2f` too, and are [open](../docs/known-issues.md) |
 | Fault runs of 20 nodes, a quarter of them with 0.6.0 | `41470fb3` | 20 | 1, seed 9531 |
 | The same | `0acf6403` | 20 | 2, seeds 9615 and 9616 |
 
 No fault run had a loss or a wrong answer. All three failed because a node took no login for 90 s.
 
 - **9531** was the run's own doing, by its record. It cut an emptied tablet off before that had its new copy, and then needed the tablet's key to change its scopes.
-- **9615 and 9616 are not traced.** A restarted regional depot and a restored tablet waited to catch up for 104 and 119 s, although they had peers. Each was ready soon after the run had given up on it and begun its closing steps.
-  So each may have waited for held work that only those steps release. A full depot's new wait for a salvaged tablet's lost writes (SYNC-312) could be the cause.
+- **9615 and 9616 are not traced.** A restarted depot and a restored tablet waited to catch up for 104 and 119 s, although they had peers. Each was ready soon after the run had given up on it and begun its closing steps.
+  So each may have waited for something that only those steps end. A full depot's new wait for a salvaged tablet's lost writes (SYNC-312) could be the cause.
