@@ -137,6 +137,18 @@ fn other_seeds_with_salvages_that_once_failed() {
 }
 
 #[test]
+#[should_panic(expected = "listed and lost")] // Open bug: STORE-408
+fn a_salvage_does_not_erase_the_late_update_of_a_moved_row() {
+    Simulation::salvaging(43480757, false).run();
+}
+
+#[test]
+#[should_panic(expected = "a deleted row is back on node 0")] // Open bug: STORE-409
+fn a_collected_row_does_not_come_back_from_a_salvage_with_a_stale_copy() {
+    Simulation::salvaging(43510724, false).run();
+}
+
+#[test]
 fn releases_end_a_full_depots_waits_for_several_salvaged_nodes() {
     for seed in [44000056, 44000212] {
         Simulation::salvaging(seed, false).run();
