@@ -68,11 +68,14 @@ Thirty runs of `seasons.py` were made while the product was changing, on four co
 | 1, 4 | SEASONS-1. Seed 1 also met SEASONS-2, and seed 4 the first mistake below. |
 | 3, 5, 6, 12, 12 | SEASONS-2, on builds without its fix. |
 | 22 | SEASONS-7. |
-| 9, 10, 1 | The checker's other three mistakes. |
+| 9, 10, 1 | Three more of the checker's mistakes. |
 | 6 | **Not traced.** The fleet counted as agreed only after 80 s, and up to 114 s more passed in that last comparison or before the first. |
 
 In that last run the logs show no merge after the first 25 s. One of seed 12's runs had comparisons of 38 and 50 s that found nothing amiss. So some query may wait for long after large carries, as in KNOWN-15.
 The run now records each query that takes over 3 s. Six runs were made with a debugger ready for any of over 8 s, and none was that slow.
+
+On the final code, runs of 60 s passed of `record.py` (seed 9511), `crossed.py --restores` (9512), `regional.py` (9513), `rush.py` (9514) and `seasons.py` (9504, and 9502 and 9503 with `--upgrade`).
+Seed 9501 of `seasons.py` failed, by the mistake about a late child below.
 
 The tests that others changed meanwhile were read, and none was found weaker.
 
@@ -83,4 +86,5 @@ The tests that others changed meanwhile were read, and none was found weaker.
 | An archive claimed deliveries | It is the head office's copy, and gives the present time for itself. | Archives are not asked. |
 | `55000` for a young row | The refusal came at the commit, for another row of the transaction. | A refused commit is judged by all of its rows. |
 | `delivered_through` a week ahead | Depots tell each other ages, and the clock had just jumped by a week. | Only the time of day is compared. |
+| A tablet showed a late child whose parent had moved away | It cannot write in the new region, so it lists the child until a depot has moved that. 0.6.0 does the same, five times in five. | That is allowed on tablets, for a child that the mover was not seen to have, until the fleet is at rest. |
 | A tablet listed an orphan at rest | The head office had heard of the row two seconds before. The manual allows that. | The fleet is not at rest until such entries are gone, which must be within the 60 s. |

@@ -59,6 +59,7 @@ class Checker:
         self.born = {w["id"]: {"table": w["table"], **w["cells"]} for t in possible for w in t["writes"] if w["op"] == "insert"}
         self.closed = {w["id"] for t in possible for w in t["writes"] if w["cells"].get("is_open") is False}
         self.moved = {w["id"] for t in possible for w in t["writes"] if w["op"] == "update" and "region" in w["cells"]}
+        self.first_at_office = {txn: it["t1"] for it in reversed(self.of["snapshot"]) if it["node"] == OFFICE for txn in it["receipts"]}
         self.carried = self.open_work_that_the_office_saw_in_time()
         self.figures.update(t["kind"] for t in possible)
         self.errors()
@@ -146,12 +147,24 @@ class Checker:
             if t["id"] not in receipts:
                 self.broke("D117", (snapshot["node"], t["node"]), f"{where} lacks {t['id']} of {t['date'] % DAY:.1f}, and says {t['node']} is at {through[t['node']]:.1f}")
 
+    def late_children(self, node, snapshot, txns):
+        """The readings that the head office had not been seen to have when it moved their visit. A tablet cannot take one to a region that it
+        lacks, so it keeps that until a depot has, which must be before the fleet is at rest."""
+        if node["role"] != "tablet" or snapshot["stage"] or not self.moved:
+            return []
+        moves = {w["id"]: t["t0"] for t in txns if t["kind"] == "move" for w in t["writes"]}
+        return [w["id"] for t in txns if t["kind"] == "late_reading" and t["node"] != OFFICE and t["region"] in node["scopes"] for w in t["writes"]
+                if moves.get(w["cells"]["visit"], float("inf")) < self.first_at_office.get(t["id"], float("inf"))]
+
     def rows(self, node, snapshot, txns, where):
         name, shown, (model, unborn) = node["node"], rows_of(snapshot), replay(txns)
         if len(shown) != sum(map(len, snapshot["rows"].values())):
             self.broke("B2", name, f"{where} shows a row twice")
         if early := unborn & set(shown) | {key for key in shown if key in model and root(model, key) not in model}:
             return self.broke("D10", (name, min(early)), f"{where} shows writes of {sorted(early)[:5]} without their inserts")
+        for key in self.late_children(node, snapshot, txns):
+            if shown.get(key) == model.get(key) and self.born[key]["visit"] not in shown:
+                self.figures["late children that had yet to follow"] += bool(shown.pop(key, None))
         model = {key: row for key, row in model.items() if root(model, key) in model and model[root(model, key)]["region"] in (node["scopes"] or REGIONS)}
         for key, row in shown.items():
             self.figures["rows compared"] += 1
