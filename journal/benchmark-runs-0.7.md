@@ -95,9 +95,12 @@ The last change to the product is `0acf6403`. [Another page](checks-0.7.0.md) ha
 | The same | `0acf6403` | 20,160 | 3, all among the 1,260 with salvages: 43480723 and 43480757 lose an update without listing it, and 43510724 has a deleted row back. All three fail at `91728d2f` too, and are [open](../docs/known-issues.md) |
 | Fault runs of 20 nodes, a quarter of them with 0.6.0 | `41470fb3` | 20 | 1, seed 9531 |
 | The same | `0acf6403` | 20 | 2, seeds 9615 and 9616 |
+| The same, run last | `d9baf33e` | 53 | 5, and seed 9726 had not ended after six minutes |
 
-No fault run had a loss or a wrong answer. All three failed because a node took no login for 90 s.
+No fault run had a loss or a wrong answer. The first three failed because a node took no login for 90 s.
 
 - **9531** was the run's own doing, by its record. It cut an emptied tablet off before that had its new copy, and then needed the tablet's key to change its scopes.
 - **9615 and 9616 are not traced.** A restarted depot and a restored tablet waited to catch up for 104 and 119 s, although they had peers. Each was ready soon after the run had given up on it and begun its closing steps.
-  So each may have waited for something that only those steps end. A full depot's new wait for a salvaged tablet's lost writes (SYNC-312) could be the cause.
+  So each may have waited for something that only those steps end.
+- We suspected a full depot's new wait for a salvaged tablet's lost writes (SYNC-312), and so ran the build before it. There 9703 failed with the same message as those two, so that wait is probably not the cause.
+  9720, 9725 and 9738 had the message of 9531, and in 9747 nodes kept tombstones. We read none of their logs, and no failed run's folders were kept.

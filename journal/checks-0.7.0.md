@@ -74,7 +74,7 @@ Thirty runs of `seasons.py` were made while the product was changing, on four co
 In that last run the logs show no merge after the first 25 s. One of seed 12's runs had comparisons of 38 and 50 s that found nothing amiss. So some query may wait for long after large carries, as in KNOWN-15.
 The run now records each query that takes over 3 s. Six runs were made with a debugger ready for any of over 8 s, and none was that slow.
 
-On the final code, runs of 60 s passed of `record.py` (seed 9511), `crossed.py --restores` (9512), `regional.py` (9513), `rush.py` (9514) and `seasons.py` (9504, and 9502 and 9503 with `--upgrade`).
+On the final code, runs of 60 s passed of `record.py` (seed 9511), `crossed.py --restores` (9512), `regional.py` (9513), `rush.py` (9514) and `seasons.py` (9504 and 9505, and 9502 and 9503 with `--upgrade`). So did `custody.py` (9515) and three cases of segments that are run by hand (9516).
 Seed 9501 of `seasons.py` failed, by the mistake about a late child below.
 
 The tests that others changed meanwhile were read, and none was found weaker.
