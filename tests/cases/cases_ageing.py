@@ -370,9 +370,9 @@ def advice_suggests_a_rule_for_a_large_table_of_events(f):
 @case("held")
 def a_tablet_of_the_previous_release_delivers_and_holds_nothing_up(f):
     clock = Calendar(f)
-    office = clock.add("office", previous=True)
+    office = clock.add("office", previous="0.6.0")
     office.run(SCHEMA)
-    old, new = (clock.add(name, [office], (3,), previous=True) for name in ("old", "new"))
+    old, new = (clock.add(name, [office], (3,), previous="0.6.0") for name in ("old", "new"))
     for node in office, new:
         node.upgrade()
     f.settle()

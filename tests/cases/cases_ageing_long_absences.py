@@ -66,9 +66,9 @@ def an_edit_that_outlasts_its_period_is_refused_as_one_of_a_closed_row(f):
 @case("wrong", "SEASONS-1")
 def open_work_stays_on_a_tablet_that_is_upgraded_weeks_after_the_first_rule(f):
     clock = Calendar(f)
-    office = clock.add("office", previous=True)
+    office = clock.add("office", previous="0.6.0")
     office.run(SCHEMA)
-    tablet = clock.add("tablet", [office], (3,), previous=True)
+    tablet = clock.add("tablet", [office], (3,), previous="0.6.0")
     tablet.rows(work(1, is_open=True))
     f.settle()
     office.upgrade().run(["SELECT siding.enable_feature('ageing')", *RULES])

@@ -76,7 +76,7 @@ def office_follows_a_tablet_of_a_regional_depot(f):
 @case("held")
 def office_follows_a_tablet_of_the_previous_release(f):
     """It goes on once the tablet is too old to be sent anything."""
-    f.adds_previous = True
+    f.adds_previous = "0.6.0"
     office = head_office(f, *SCHEMA)
     hub = regional(f, "hub", office, [1])
     tablet = tablet_of(f, "tablet", office, [hub], [1])

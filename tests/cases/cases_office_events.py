@@ -111,7 +111,7 @@ def every_depot_has_the_events_and_no_tablet(f):
 def events_outlast_random_cuts_kills_and_restores(f):
     """One of the four depots is of the previous release, so it keeps none and passes none on."""
     rng, made = random.Random(f.opts.seed), 0
-    f.adds_previous = True
+    f.adds_previous = "0.6.0"
     office = f.add("office")
     second = f.add("second", [office])
     old = f.add("old", [office, second])

@@ -66,7 +66,7 @@ def cancellation_shuts_out_a_node_that_joined_before_its_depot_heard(f):
 @case("held")
 def depot_of_the_previous_release_heeds_a_cancellation(f):
     """It does so too once it is too old to be sent rows."""
-    f.adds_previous = True
+    f.adds_previous = "0.6.0"
     office = head_office(f, *VISITS)
     old = f.add("old", [office])
     first, second = (office.one("SELECT siding.create_invite(ARRAY['1'])") for _ in range(2))

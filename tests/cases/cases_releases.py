@@ -125,7 +125,7 @@ def first_use_of_a_feature_waits_for_every_member(f):
 
 @case("held")
 def tablet_that_is_too_old_delivers_directly(f):
-    f.adds_previous = True
+    f.adds_previous = "0.6.0"
     depot, tablet = f.pair(*SCHEMA)
     upgrade(depot, release="")
     is_too_old_and_delivers(f, tablet, depot)
@@ -133,7 +133,7 @@ def tablet_that_is_too_old_delivers_directly(f):
 
 @case("held")
 def tablet_that_is_too_old_delivers_through_a_mate(f):
-    f.adds_previous = True
+    f.adds_previous = "0.6.0"
     depot = f.add("depot")
     depot.run(SCHEMA)
     mate = add_hub(f, "mate", depot, [depot], (1,))
@@ -145,7 +145,7 @@ def tablet_that_is_too_old_delivers_through_a_mate(f):
 
 @case("held")
 def tablet_that_is_too_old_delivers_through_a_regional_depot(f):
-    f.adds_previous = True
+    f.adds_previous = "0.6.0"
     office = head_office(f, *SCHEMA)
     north = regional(f, "north", office, [1])
     tablet = tablet_of(f, "tablet", office, [north], [1])

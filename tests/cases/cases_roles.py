@@ -133,7 +133,7 @@ def nodes_own_login_hides_the_fleets_and_gets_none_of_its_rights(f):
 @case("held")
 def upgraded_fleet_keeps_its_logins_until_roles_are_enabled_and_after(f):
     """Until then nothing pretends to restrict them."""
-    f.adds_previous = True
+    f.adds_previous = "0.6.0"
     definer = "CREATE FUNCTION wipe() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM public.jobs WHERE id = 9'"
     depot, tablet = f.pair(*JOBS, *WRITER, definer, "CREATE USER report PASSWORD 'report'")
     tablet.run(WRITER)

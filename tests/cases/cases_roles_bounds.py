@@ -96,7 +96,7 @@ def stored_literal_runs_no_code_as_whoever_looks_at_the_schema(f):
 @case("hole", "WARDEN-6")
 def enabling_roles_does_not_let_an_earlier_writer_become_a_superuser(f):
     """It may replace any function, and so one that a superuser's SECURITY DEFINER function calls."""
-    depot = f.add("depot", previous=True)
+    depot = f.add("depot", previous="0.6.0")
     depot.run([*WRITER, "CREATE FUNCTION helper() RETURNS text LANGUAGE sql AS 'SELECT 1::text'",
                "CREATE FUNCTION lent() RETURNS text SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN public.helper(); END'"])
     depot.upgrade()
@@ -181,7 +181,7 @@ def definer_that_lends_rights_does_not_say_that_it_lends_none(f):
 @case("hole", "WARDEN-12")
 def restored_definer_whose_owner_is_missing_is_no_superusers(f):
     """No dump of 0.6.0 has roles. There the function had its caller's rights."""
-    old, new = f.add("old", previous=True), f.add("new")
+    old, new = f.add("old", previous="0.6.0"), f.add("new")
     old.run([*WRITER, *PAY])
     with log_in(old, "app", "app") as app:
         app.execute("CREATE FUNCTION wipe() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM public.pay'")

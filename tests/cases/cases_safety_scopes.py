@@ -96,7 +96,7 @@ def depots_that_lose_a_scope_at_once_do_not_count_on_each_other(f):
 
 @case("loss", "BUFFER-4")
 def depot_keeps_a_lost_scope_for_a_head_office_of_the_previous_release(f):
-    f.adds_previous = True
+    f.adds_previous = "0.6.0"
     office, north = wipe_a_tablet(f, "regional")
     north.upgrade()
     take_the_scope(f, office, north)

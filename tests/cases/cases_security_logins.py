@@ -196,7 +196,7 @@ def only_a_depots_superuser_writes_functions_that_administer_elsewhere(f):
 
 def log_is_lost_after_a_drop(f, is_upgraded):
     """The log is lost with all that could tell of it, so the database is not replaced. The spare copies of the node's own logins are sound."""
-    depot = f.add("depot", previous=is_upgraded)
+    depot = f.add("depot", previous=is_upgraded and "0.6.0")
     depot.run(["CREATE TABLE t (note text)", "CREATE USER dismissed PASSWORD 'known'"])
     if is_upgraded:
         depot.upgrade()

@@ -156,7 +156,7 @@ def merge_and_rewrite_lose_power_at_every_step(f: Rig) -> None:
 
 def packed_node(f: Rig) -> tuple[Node, object]:
     """A stopped node of the previous release with packs, and with loose rows and markers over them. Also gives its totals."""
-    node = f.add("depot", previous=True, flags=["--history-days", "0"])
+    node = f.add("depot", previous="0.6.0", flags=["--history-days", "0"])
     node.run([*READINGS, insert(1, 40000), "UPDATE readings SET mm = 1 WHERE id % 200 = 0", "DELETE FROM readings WHERE id % 300 = 1"])
     expected = answer(node, TOTALS)
     node.stop()

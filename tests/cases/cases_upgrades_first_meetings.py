@@ -127,7 +127,7 @@ def value_that_0_3_0_wrote_is_listed_if_an_urgent_transaction_beats_it(f):
 def value_that_0_3_0_wrote_is_listed_on_a_depot_that_has_since_run_the_previous_release(f):
     depot, tablet = update_behind_a_backlog(f)
     depot.stop()
-    depot.is_previous = True
+    depot.begin_on("0.6.0")
     depot.start()
     depot.is_previous = False
     upgrade(f)

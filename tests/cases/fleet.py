@@ -20,9 +20,10 @@ PORTS = range(16384, 32000)
 now = time.monotonic
 
 
-def previous_binary():
-    """The program of the release that this one syncs with. crates/fleet/src/release.rs finds it in the same way."""
-    path = Path(os.environ.get("SIDING_PREVIOUS") or Path(__file__).parents[2] / "target/releases/previous")
+def previous_binary(version=None):
+    """The program of that release, or else of the one before this. crates/fleet/src/release.rs finds the latter in the same way."""
+    built = Path(__file__).parents[2] / "target/releases"
+    path = built / version / "siding" if version else Path(os.environ.get("SIDING_PREVIOUS") or built / "previous")
     if not path.exists():
         raise RuntimeError(f"there is no {path}; run `scripts/releases previous`, or set SIDING_PREVIOUS")
     return str(path.resolve())
@@ -89,12 +90,16 @@ class Node:
         self.dir, self.port, self.sync_port = fleet.dir / name, free_port(), None if scopes else free_port()
         self.links = {p.name: Link(fleet.emu, p.sync_port, LAN) for p in peers}
         self.proc = self.invite = None
-        self.is_previous = fleet.adds_previous
+        self.begin_on(fleet.adds_previous)
         BackupJob.by_port[self.port] = self
+
+    def begin_on(self, previous):
+        """False is today's program, True the previous release's, and a version such as "0.6.0" that release's."""
+        self.is_previous, self.old_version = bool(previous), previous if isinstance(previous, str) else None
 
     @property
     def binary(self):
-        return previous_binary() if self.is_previous else self.fleet.opts.bin
+        return previous_binary(self.old_version) if self.is_previous else self.fleet.opts.bin
 
     def upgrade(self, wait=True):
         """Starts the node with today's program. One that is running is stopped first."""
@@ -208,7 +213,7 @@ class Node:
 class Fleet:
     def __init__(self, opts, report):
         self.opts, self.report, self.nodes = opts, report, []
-        # Whether new nodes run the previous release. It cannot join a fleet that today's has founded, which has today's features.
+        # What new nodes run, as for Node.begin_on. A release cannot join a fleet that has a later one's features.
         self.adds_previous = False
         self.patience = 60 + 1800 * opts.scale * opts.size
 
@@ -220,13 +225,13 @@ class Fleet:
 
     def add(self, name, peers=(), scopes=None, flags=(), start=True, wait=True, previous=None):
         self.nodes.append(node := Node(self, name, peers, scopes, flags))
-        node.is_previous = self.adds_previous if previous is None else previous
+        node.begin_on(self.adds_previous if previous is None else previous)
         return node.enrol(wait) if start else node
 
     def command(self, *words):
         """A command line of `siding`. If it names a node's folder, it takes that node's release."""
         words = list(map(str, words))
-        return [next((previous_binary() for n in self.nodes if n.is_previous and str(n.dir) in words), self.opts.bin), *words]
+        return [next((n.binary for n in self.nodes if n.is_previous and str(n.dir) in words), self.opts.bin), *words]
 
     def has_absentees(self):
         is_cut = any(getattr(link, "is_cut", False) for node in self.nodes for link in list(node.links.values()))

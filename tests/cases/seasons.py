@@ -9,7 +9,7 @@ that make segments. The head office recalls aged rows, undoes, retires, and chan
 or a crash, and a node is restored only once another depot has its work, so the checker can ask for every value.
 
 With an odd seed the receipts go to every node, and visits change region. With the second bit of the seed, the regional depot drops periods too.
-With --upgrade the fleet begins on the previous release, so its first rule meets large tables, and one tablet stays behind until it is too old.
+With --upgrade the fleet begins on 0.6.0, which has no ageing, so its first rule meets large tables, and one tablet stays behind until it is too old.
 """
 import random
 import shutil
@@ -56,7 +56,7 @@ class Run(crossed.Run):
         self.calendar, self.library = Calendar(nodes), power.build_library(nodes.dir)
         self.has_moves, self.depots_drop = opts.seed % 2 == 1, opts.seed // 2 % 2 == 1
         self.has_rules, self.archives, self.segments = False, [], set()
-        nodes.adds_previous = opts.upgrade
+        nodes.adds_previous = opts.upgrade and "0.6.0"
 
     def date(self):
         """No node's clock is later."""
@@ -345,7 +345,7 @@ class Run(crossed.Run):
 
 def main():
     parser = crossed.common_options(__doc__)
-    parser.add_argument("--upgrade", action="store_true", help="begin on the previous release")
+    parser.add_argument("--upgrade", action="store_true", help="begin on 0.6.0")
     return crossed.verdict(parser.parse_args(), Run, Checker, SPOILERS)
 
 

@@ -1,0 +1,97 @@
+"""Rights that one depot takes away while another changes them."""
+
+
+from rig import case, expected_failure
+from steps_roles import JOBS, as_role, is_refused, users
+
+
+# A revocation that repeats the last word on its topic.
+def depots_disagree(f, office_repeats_itself):
+    """The second depot gives. The office, which cannot reach it, then takes the same things away."""
+    office = f.add("office")
+    office.run([*JOBS, "CREATE TABLE pay (x int)", *users("ann", "bob", "cat", "dan"), "CREATE ROLE chiefs"])
+    gives = ["GRANT SELECT ON jobs TO ann", "ALTER ROLE bob LOGIN", "GRANT chiefs TO cat", "ALTER ROLE dan SUPERUSER", "ALTER TABLE pay DISABLE ROW LEVEL SECURITY"]
+    takes = ["REVOKE SELECT ON jobs FROM ann", "ALTER ROLE bob NOLOGIN", "REVOKE chiefs FROM cat", "ALTER ROLE dan NOSUPERUSER", "ALTER TABLE pay ENABLE ROW LEVEL SECURITY"]
+    office.run(gives + takes * office_repeats_itself)
+    second = f.add("second", [office])
+    f.settle()
+    second.cut()
+    second.run(gives)
+    office.run(takes)
+    second.heal()
+    f.settle()
+    for node in office, second:
+        for what, sql in {"privilege": "has_table_privilege('ann', 'jobs', 'SELECT')", "login": "rolcanlogin FROM pg_roles WHERE rolname = 'bob'",
+                          "membership": "pg_has_role('cat', 'chiefs', 'MEMBER')", "superuser": "rolsuper FROM pg_roles WHERE rolname = 'dan'",
+                          "row security": "NOT relrowsecurity FROM pg_class WHERE relname = 'pay'"}.items():
+            f.expect(not node.one(f"SELECT {sql}"), f"safer side, {what}: on {node.name} the earlier gift has won")
+
+
+@expected_failure
+@case("hole", "GRANT-3")
+def revoke_beats_a_concurrent_grant_of_what_had_been_revoked_before(f):
+    depots_disagree(f, True)
+
+
+@case("held")
+def revoke_beats_a_concurrent_grant_of_what_had_been_granted_before(f):
+    depots_disagree(f, False)
+
+
+# A revocation, and a concurrent statement that gives the same privilege under another topic.
+def revoke_beside(f, revoker, other):
+    office = f.add("office")
+    office.run([*JOBS, "INSERT INTO jobs VALUES (1, 1, 'secret')", *users("ann", "bob"), "GRANT SELECT ON jobs TO bob WITH GRANT OPTION",
+                f"SET ROLE {revoker}", "GRANT SELECT ON jobs TO ann"])
+    second = f.add("second", [office])
+    f.settle()
+    second.cut()
+    second.run([other])
+    office.run([f"SET ROLE {revoker}", "REVOKE SELECT ON jobs FROM ann"])
+    second.heal()
+    f.settle()
+    for node in office, second:
+        f.expect(is_refused(got := as_role(node, "ann", "SELECT note FROM jobs")), f"revoked: on {node.name} the login reads {got}")
+
+
+@expected_failure
+@case("hole", "GRANT-16")
+def revoke_outlasts_a_concurrent_change_of_the_owner_to_its_grantor(f):
+    revoke_beside(f, "bob", "ALTER TABLE jobs OWNER TO bob")
+
+
+@expected_failure
+@case("hole", "GRANT-16")
+def revoke_on_a_table_beats_a_concurrent_grant_on_its_column(f):
+    revoke_beside(f, "siding", "GRANT SELECT (note) ON jobs TO ann")
+
+
+@case("held")
+def revoke_outlasts_a_concurrent_change_of_the_owner_to_another_role(f):
+    revoke_beside(f, "siding", "ALTER TABLE jobs OWNER TO bob")
+
+
+# A tablet's own login, after a grant has met the drop of its grantee.
+def revoke_on_a_tablet(f, drops_role):
+    office, tablet = f.pair(*JOBS, *users("ann"))
+    second = f.add("second", [office])
+    tablet.run([*users("own"), "GRANT SELECT ON jobs TO own"])
+    f.settle()
+    second.cut()
+    office.run(["GRANT SELECT ON jobs TO ann"])
+    second.run(["DROP ROLE ann"] * drops_role)
+    second.heal()
+    f.settle()
+    state = tablet.state("REVOKE SELECT ON jobs FROM own")
+    f.expect(state is None and is_refused(as_role(tablet, "own", "TABLE jobs")), f"revokes: the tablet's superuser gets {state} for the tablet's own role")
+
+
+@expected_failure
+@case("stuck", "GRANT-18")
+def tablet_revokes_from_its_own_role_after_a_grant_has_met_a_drop(f):
+    revoke_on_a_tablet(f, True)
+
+
+@case("held")
+def tablet_revokes_from_its_own_role_after_a_grant_to_the_fleets(f):
+    revoke_on_a_tablet(f, False)

@@ -1,0 +1,151 @@
+"""Values that a migration must show or list."""
+from rig import answer, case, connect, expected_failure
+
+
+# Two nodes' late values of one column, from before and after a rewrite of it.
+def all_that_shows(node, table):
+    lists = [f"SELECT row_data FROM siding.{it}" for it in ("conflicts", "lost_updates", "removed")]
+    return str([answer(node, sql) for sql in [f"TABLE {table}", *lists]])
+
+
+def write_late_on_both_sides_of_a_migration(f, using, ending):
+    depot, ann = f.pair("CREATE TABLE defects (id int PRIMARY KEY, line text, note text)", "INSERT INTO defects VALUES (1, '4', '1')")
+    bob = f.add("bob", [depot], (1,))
+    f.settle()
+    ann.cut()
+    ann.run(["UPDATE defects SET note = 'rail cracked'"])
+    depot.run([f"ALTER TABLE defects ALTER note TYPE varchar(99) USING {using}"])
+    f.sync(bob)
+    bob.cut()
+    bob.run(["UPDATE defects SET note = 'drain blocked'"])
+    depot.run([ending])
+    ann.heal()
+    bob.heal()
+    f.sync()
+    for node in f.nodes:
+        shown = all_that_shows(node, "defects")
+        f.expect("rail cracked" in shown and "drain blocked" in shown, f"late-write-listed: {node.name} shows only {shown}")
+
+
+@expected_failure
+@case("loss", "CLASH-7")
+def late_values_from_both_sides_of_a_rewrite_are_listed_after_a_delete(f):
+    write_late_on_both_sides_of_a_migration(f, "line || note", "DELETE FROM defects")
+
+
+@expected_failure
+@case("loss", "CLASH-7")
+def late_values_from_both_sides_of_a_rewrite_are_listed_after_a_drop(f):
+    write_late_on_both_sides_of_a_migration(f, "line || note", "ALTER TABLE defects DROP note")
+
+
+@expected_failure
+@case("loss", "CLASH-7")
+def late_values_from_both_sides_of_a_rewrite_are_listed_after_a_cast(f):
+    write_late_on_both_sides_of_a_migration(f, "line || note", "ALTER TABLE defects ALTER note TYPE int USING note::int")
+
+
+@case("held")
+def late_values_from_both_sides_of_a_repeatable_using_are_listed_after_a_delete(f):
+    write_late_on_both_sides_of_a_migration(f, "'4' || note", "DELETE FROM defects")
+
+
+def update_and_delete_unaware_of_a_converted_value(f, using):
+    depot, ann = f.pair("CREATE TABLE defects (id int PRIMARY KEY, line text, note text)", "INSERT INTO defects VALUES (1, '4', 'open')")
+    bob = f.add("bob", [depot], (1,))
+    f.settle()
+    ann.cut()
+    bob.run(["UPDATE defects SET note = 'rail cracked'"])
+    f.sync(bob)
+    ann.run(["UPDATE defects SET note = 'ok'", "DELETE FROM defects"])
+    depot.run([f"ALTER TABLE defects ALTER note TYPE varchar(99) USING {using}"])
+    ann.heal()
+    f.sync()
+    for node in f.nodes:
+        shown = all_that_shows(node, "defects")
+        f.expect("rail cracked" in shown, f"update-of-deleted-row-listed: {node.name} shows only {shown}")
+
+
+@expected_failure
+@case("loss", "CLASH-17")
+def rewritten_value_is_listed_after_an_unaware_update_and_delete(f):
+    update_and_delete_unaware_of_a_converted_value(f, "line || note")
+
+
+@case("held")
+def repeatably_converted_value_is_listed_after_an_unaware_update_and_delete(f):
+    update_and_delete_unaware_of_a_converted_value(f, "'4' || note")
+
+
+# A value that loses, and that a conversion makes equal to the winner.
+def lose_a_value_and_then_convert_it(f, depots_mm):
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, wear jsonb)", """INSERT INTO readings VALUES (1, '{"mm": 1}')""")
+    tablet.cut()
+    tablet.run(["""UPDATE readings SET wear = '{"mm": 3, "note": "rail cracked"}'"""])
+    depot.run([f"""UPDATE readings SET wear = '{{"mm": {depots_mm}}}'"""])
+    tablet.heal()
+    f.sync()
+    f.require("rail cracked" in all_that_shows(depot, "readings"), "set-up: the tablet's value is listed")
+    depot.run(["ALTER TABLE readings ALTER wear TYPE int USING (wear->>'mm')::int"])
+    f.sync()
+    for node in f.nodes:
+        shown = all_that_shows(node, "readings")
+        f.expect("rail cracked" in shown, f"lost-update-stays: {node.name} shows only {shown}")
+
+
+@expected_failure
+@case("loss", "CLASH-9")
+def lost_update_stays_listed_if_a_conversion_makes_it_equal_the_winner(f):
+    lose_a_value_and_then_convert_it(f, 3)
+
+
+@case("held")
+def lost_update_stays_listed_if_a_conversion_leaves_it_different(f):
+    lose_a_value_and_then_convert_it(f, 4)
+
+
+# A drop of a tablet's value that the depot has only written again.
+def drop_a_tablets_text_after_an_edit_beside_it(f, policy):
+    depot, tablet = f.pair("CREATE TABLE verdicts (id int PRIMARY KEY, safe bool, reason text)", f"SELECT siding.set_merge('verdicts', '{policy}')")
+    tablet.run(["INSERT INTO verdicts VALUES (1, true, 'rail cracked')"])
+    f.sync()
+    depot.run(["UPDATE verdicts SET safe = false", "ALTER TABLE verdicts DROP reason"])
+    shown = all_that_shows(depot, "verdicts")
+    f.expect("rail cracked" in shown, f"drop-keeps: the depot shows only {shown}")
+
+
+@expected_failure
+@case("loss", "CLASH-15")
+def drop_keeps_a_tablets_value_whose_group_the_depot_has_edited(f):
+    drop_a_tablets_text_after_an_edit_beside_it(f, "together")
+
+
+@case("held")
+def drop_keeps_a_tablets_value_whose_row_the_depot_has_edited(f):
+    drop_a_tablets_text_after_an_edit_beside_it(f, "latest")
+
+
+# A merge that passes a table's lock before the transaction has read the table.
+def overwrite_what_passed_a_lock(f, does_another_session_commit):
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, note text)", "INSERT INTO defects VALUES (1, 'open')", "CREATE TABLE log (n int)")
+    with connect(tablet.port) as conn:
+        conn.execute("BEGIN; LOCK TABLE defects")
+        depot.run(["UPDATE defects SET note = 'rail cracked'"])
+        f.sync()
+        tablet.run(["INSERT INTO log VALUES (1)"] * does_another_session_commit)
+        conn.execute("UPDATE defects SET note = 'ok'; COMMIT")
+    f.sync()
+    for node in f.nodes:
+        shown = all_that_shows(node, "defects")
+        f.expect("rail cracked" in shown, f"listed: {node.name} shows only {shown}")
+
+
+@expected_failure
+@case("promise", "CLASH-16")
+def value_that_passes_an_unread_tables_lock_is_listed_beside_another_commit(f):
+    overwrite_what_passed_a_lock(f, does_another_session_commit=True)
+
+
+@case("held")
+def value_that_passes_an_unread_tables_lock_is_listed_on_a_quiet_node(f):
+    overwrite_what_passed_a_lock(f, does_another_session_commit=False)
