@@ -2,7 +2,7 @@
 import shutil
 import time
 
-from rig import answer, case, connect, expected_failure, listed, until
+from rig import answer, case, connect, listed, until
 from steps_store import READINGS, flip, insert, log, overwrite, preloaded, records, segments, small_disk
 from steps_sync import back_up
 
@@ -75,7 +75,6 @@ def fold_on_a_dying_disk(f, **env):
     f.expect((seen := answer(depot, counts)) == right or listed(depot), f"kept: is_safe() was {is_safe}. The depot lists nothing, and has {seen}")
 
 
-@expected_failure
 @case("loss", "STRATA-1")
 def confirmed_rows_vanish_when_the_disk_fails_at_the_end_of_a_fold(f):
     """An offline tablet confirms six transactions and folds their rows. From the last fsync of that on, its disk fails."""
@@ -101,7 +100,6 @@ def large_commit_on_a_dying_disk(f, **env):
     depot.kill()
 
 
-@expected_failure
 @case("wrong", "STRATA-1")
 def commit_in_doubt_shows_in_its_index_only_once_a_backlog_arrives(f):
     """A depot's disk fails from the last fsync of a large commit on. Then a tablet offers 5,000 rows."""
@@ -135,7 +133,6 @@ def restart_on_a_full_disk(f, is_killed):
                                f"It has about 12 MB of rows in {len(segments(depot))} segments of {shutil.disk_usage(disk).used >> 20} MB")
 
 
-@expected_failure
 @case("stuck", "STRATA-2")
 def replaced_segments_keep_the_disk_full_after_a_crash(f):
     """Long transactions keep replaced segments until the disk is full. The node is killed, and nothing needs those files any more."""
@@ -148,6 +145,15 @@ def replaced_segments_leave_a_full_disk_at_a_clean_stop(f):
     restart_on_a_full_disk(f, is_killed=False)
 
 
+def without_checksums(segment):
+    """Each frame begins with its checksum and its length. The checksums differ between any two files."""
+    blanked, at = bytearray(segment), 0
+    while at < len(segment):
+        blanked[at:at + 4] = bytes(4)
+        at += int.from_bytes(segment[at + 4:at + 8], "little")
+    return blanked
+
+
 def sector_of_an_older_segment(f, spoil):
     depot = f.add("depot")
     depot.run([*READINGS, insert(1, 20_000)])
@@ -158,7 +164,8 @@ def sector_of_an_older_segment(f, spoil):
             versions.append(segments(depot)[-1].read_bytes())
         old, new = versions[-2:]
         # The row's own sector and the footer's, unless its group lies in two.
-        sectors = [at for at in range(0, len(new), 4096) if old[at:at + 4096] != new[at:at + 4096]]
+        before, after = without_checksums(old), without_checksums(new)
+        sectors = [at for at in range(0, len(new), 4096) if before[at:at + 4096] != after[at:at + 4096]]
         if len(old) == len(new) and len(sectors) == 2:
             break
     f.require(len(sectors) == 2, f"set-up: {len(sectors)} sectors differ")
@@ -175,7 +182,6 @@ def sector_of_an_older_segment(f, spoil):
     depot.kill()
 
 
-@expected_failure
 @case("wrong", "STRATA-3")
 def sector_that_kept_an_older_segments_bytes_is_served(f):
     """One sector of a segment holds what the segment that it replaced had there, as after a write that the disk has lost."""
@@ -232,7 +238,6 @@ def mend_after_a_failed_commit(f, restarts):
                  f"never-in-part: {node.name} has these updated, undeleted and later rows: {seen}. It lists {listed(node)}")
 
 
-@expected_failure
 @case("wrong", "STRATA-5")
 def mending_commits_the_updates_of_a_failed_transaction_without_its_deletes(f):
     """A large commit fails and leaves its segment behind. Later a record of the log is spoilt, whose write the depot has."""
@@ -254,7 +259,6 @@ def erase_after(f, fail):
     f.expect(not holders, f"erased: the overwritten value is still in {holders}")
 
 
-@expected_failure
 @case("hole", "STRATA-5")
 def vacuum_full_leaves_values_in_the_segment_of_a_failed_commit(f):
     """A commit that updates another column fails. The value is overwritten afterwards."""

@@ -18,6 +18,7 @@
 
 pub(crate) mod cursor;
 mod encoder;
+pub(crate) mod failed;
 mod fetcher;
 pub(crate) mod file;
 pub(crate) mod finger;

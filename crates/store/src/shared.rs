@@ -76,6 +76,10 @@ impl Shared {
             self.snapshot().sequence() + 1,
             "a change is made on the newest snapshot, and shows in one step"
         );
+        assert!(
+            !self.engine.is_ahead_of_snapshots(),
+            "no snapshot follows a change that was written and not confirmed"
+        );
         self.engine.own_heads.lock().note_heads(heads);
         // First, so that whoever has the snapshot also finds its heads among the recent ones.
         let mut recent = self.recent.lock();

@@ -62,6 +62,8 @@ pub enum Format {
     Ten,
     /// That of the first builds of 0.7.0. It is the last with packs in RocksDB (`start/packs.rs`).
     Eleven,
+    /// That of 0.7.0. Its segments are read as they are (`segments/frame.rs`).
+    Twelve,
     Present,
 }
 
@@ -75,6 +77,7 @@ impl Format {
             9 => Ok(Self::Nine),
             10 => Ok(Self::Ten),
             11 => Ok(Self::Eleven),
+            12 => Ok(Self::Twelve),
             FORMAT => Ok(Self::Present),
             found if found > FORMAT => Err(Error::NewerFormat { found }),
             found => Err(Error::OlderFormat { found }),
@@ -89,7 +92,7 @@ impl Format {
             Self::Four => postcard::from_bytes::<format_4::StoredHead>(bytes)
                 .map(|head| format_7::StoredHead::from(head).into()),
             Self::Seven => postcard::from_bytes::<format_7::StoredHead>(bytes).map(Head::from),
-            Self::Eight | Self::Nine | Self::Ten | Self::Eleven | Self::Present => {
+            Self::Eight | Self::Nine | Self::Ten | Self::Eleven | Self::Twelve | Self::Present => {
                 postcard::from_bytes(bytes)
             }
         };

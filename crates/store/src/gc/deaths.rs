@@ -42,7 +42,7 @@ use crate::read::snapshot::{Snapshot, row_key};
 const SHARED_BYTES_MAX: usize = RowKey::LEN - 4;
 
 /// One node's death records in one scope: the rows' keys, in order.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct DeathRecords(Vec<[u8; RowKey::LEN]>);
 
 impl DeathRecords {

@@ -20,11 +20,11 @@ use siding_disk::{Error, Result};
 use siding_platform::files::{create_private_directory, is_bad_sector, sync_directory};
 
 /// Changes, once for a release, whenever an older Siding could misread the folder. `upgrade.rs` reads the earlier ones.
-pub const FORMAT: u32 = 12;
+pub const FORMAT: u32 = 13;
 pub(crate) const FORMAT_FILE: &str = "FORMAT";
 
 /// It is written once the first database has been made.
-pub(crate) const KEY_FILE: &str = "node.key";
+pub const KEY_FILE: &str = "node.key";
 
 pub(crate) const LIMPING: &str = "LIMPING";
 pub(crate) const CONDEMNED: &str = "CONDEMNED";

@@ -40,6 +40,7 @@ use crate::rocks::tuning::{
 use crate::rocks::wal_padding::{END_OF_WRITE, WalPadding};
 use crate::rocks::watermark::{Level, Watermark, last_copy};
 use crate::segments;
+use crate::segments::failed::FailedFiles;
 use crate::segments::file::{Moment, REWRITTEN, SegmentFolder};
 use crate::segments::list::{Layers, Segment, Swap};
 use crate::segments::rewrite::Passes;
@@ -100,6 +101,7 @@ pub(crate) struct Engine {
     pub(crate) segment_folder: Arc<SegmentFolder>,
     /// As the database lists them now. They change only under the commit lock.
     layers: Mutex<Arc<Layers>>,
+    failed_files: FailedFiles,
     /// When the last layer came that was no fold.
     pub(crate) last_layer_at: Mutex<Option<Instant>>,
     /// Locked throughout a step of a rewrite, and before the commit lock.
@@ -180,8 +182,18 @@ impl Engine {
         }
         let segment_folder = SegmentFolder::open(&path)?;
         let layers = open_segments(&db, &segment_folder)?;
-        if read_only.is_none() {
-            segment_folder.remove_unlisted()?;
+        if read_only.is_some() {
+            // They may be what has filled the disk. But the log may yet be given its last write, and that may list some.
+            let unlogged = last_copy(&path).filter(|copy| copy.number > logged_writes);
+            let bytes = unlogged.map_or_else(Vec::new, |copy| copy.bytes);
+            let may_be_listed = |number| {
+                let key = keys::segment(number);
+                bytes.windows(key.len()).any(|it| it == key)
+            };
+            // A disk that is failing can still be read.
+            _ = segment_folder.remove_unlisted(may_be_listed);
+        } else {
+            segment_folder.remove_unlisted(|_| false)?;
             // A power cut may have undone a renaming, and a salvage with no list would pass over that file.
             for segment in layers.segments() {
                 _ = segment.file().name_after(REWRITTEN);
@@ -244,6 +256,7 @@ impl Engine {
             pages,
             segment_folder,
             layers: Mutex::new(Arc::new(layers)),
+            failed_files: FailedFiles::default(),
             last_layer_at: Mutex::default(),
             passes: Mutex::default(),
             parking: Parking::default(),
@@ -323,6 +336,18 @@ impl Engine {
         refusal.cloned().map_or(Ok(()), Err)
     }
 
+    fn prepare_to_write(&self) -> Result<()> {
+        self.check_writable()?;
+        let disowned = self.failed_files.disown(&self.segment_folder);
+        disowned.inspect_err(|_| self.health.note_failed_write())
+    }
+
+    /// Whether the database has a change that no snapshot shows, and of which the layers and the facts know nothing.
+    /// No further snapshot may be made then, since it would pair that change's keys with the state before it.
+    pub(crate) fn is_ahead_of_snapshots(&self) -> bool {
+        self.unconfirmed.get().is_some()
+    }
+
     /// Makes a call that changes the database's files.
     fn change(&self, call: impl FnOnce(&DB) -> Result<(), rocksdb::Error>) -> Result<()> {
         self.check_writable()?;
@@ -361,7 +386,7 @@ impl Engine {
     pub(crate) fn write(&self, mut writes: Writes) -> Result<()> {
         writes.close_buckets();
         check_room(self.db.path(), writes.batch.size_in_bytes() as u64)?;
-        self.check_writable()?;
+        self.prepare_to_write()?;
         let mut wal_padding = self.wal_padding.lock();
         let number = self.logged_writes.load(Ordering::Relaxed) + 1;
         writes.count_as(number);
@@ -380,6 +405,7 @@ impl Engine {
             self.confirm(|watermark, _| watermark.withdraw_copy())?;
         }
         written?;
+        self.failed_files.discard();
         self.backlog.add(&writes.loose);
         self.logged_writes.store(number, Ordering::Relaxed);
         self.confirm(|watermark, note| {
@@ -431,17 +457,16 @@ impl Engine {
                 writes: self.logged_writes.load(Ordering::Relaxed),
             }
         };
-        for segment in &swap.added {
-            segment.file().name_after(moment)?;
+        let files = swap.added.iter().map(Segment::file);
+        let new = Vec::from_iter(files.filter(|it| !it.is_kept()).cloned());
+        let named = new.iter().try_for_each(|file| file.name_after(moment));
+        if let Err(error) = named.and_then(|()| write()) {
+            self.failed_files.add(new, &error);
+            return Err(error);
         }
-        let written = write();
-        // After any other error the write may be on disk, and only the next start can tell.
-        if !matches!(written, Err(Error::DiskFull)) {
-            for segment in &swap.added {
-                segment.file().set_kept(true);
-            }
+        for file in new {
+            file.set_kept(true);
         }
-        written?;
         for segment in &swap.removed {
             segment.file().set_kept(false);
         }
@@ -452,6 +477,7 @@ impl Engine {
     /// Applies `files` atomically and durably. Where they overlap, later files win. The caller holds the commit lock.
     pub(crate) fn ingest(&self, files: &[WrittenFile]) -> Result<()> {
         check_room(self.db.path(), 0)?;
+        self.prepare_to_write()?;
         // RocksDB would flush too, but only after it has numbered the files. This way their numbers give a salvage their order.
         self.flush()?;
         let mut options = IngestExternalFileOptions::default();
@@ -472,6 +498,7 @@ impl Engine {
             self.loose_filters.note(&file.filtered);
         }
         ingested?;
+        self.failed_files.discard();
         for file in files {
             self.backlog.add(&file.loose);
         }

@@ -96,12 +96,12 @@ pub(crate) fn check_room_to_flush(rows: &Path) -> Result<()> {
     check_free(rows, bytes_in(logs(rows)) + RESERVED_BYTES)
 }
 
-/// The room of the database in `rows`, which need not exist yet.
+/// The room of the database in `rows`, which need not exist yet, and may be on another disk than its folder.
 pub(crate) fn room_for(rows: &Path) -> Room {
     let files = fs::read_dir(rows).into_iter().flatten().flatten();
     Room {
         used: bytes_in(files.map(|file| file.path())),
-        free: rows.parent().and_then(free_bytes).unwrap_or(u64::MAX),
+        free: (rows.ancestors().take(2).find_map(free_bytes)).unwrap_or(u64::MAX),
     }
 }
 

@@ -14,7 +14,7 @@ use crate::packs::{MARKER, ROW_KEY_LEN};
 use crate::segments::Key;
 use crate::segments::fetcher::Fetchers;
 use crate::segments::finger::Fingers;
-use crate::segments::group::{self, Entry, Group};
+use crate::segments::group::{Entry, Group};
 use crate::segments::list::Layers;
 use crate::segments::window::{Ending, Window, key_of, row_of};
 
@@ -141,7 +141,7 @@ impl LayerCursor {
         ))
     }
 
-    /// Takes the rows of the window in hand as a checked frame, if they are all the rows of one group, and no markers.
+    /// Takes the rows of the window in hand as a checked frame with no salt, if they are all the rows of one group, and no markers.
     pub(super) fn take_frame(&mut self) -> Result<Option<(Entry, Vec<u8>)>> {
         let [source] = &self.fingers.sources[..] else {
             return Ok(None);
@@ -150,11 +150,10 @@ impl LayerCursor {
         if source.has_markers() || self.rows.len() != entry.members.slots.count_ones() as usize {
             return Ok(None);
         }
-        let frame = self.fetchers.frame(&self.layers, source)?;
         // Otherwise it has been trimmed, or is damaged, which the reading of its rows will tell.
-        if !group::is_exactly(&frame, &entry) {
+        let Some(frame) = self.fetchers.frame(&self.layers, source)? else {
             return Ok(None);
-        }
+        };
         self.rows.clear();
         Ok(Some((entry, frame)))
     }

@@ -4,8 +4,8 @@ use siding_disk::Result;
 use smallvec::SmallVec;
 
 use crate::segments::finger::Source;
-use crate::segments::frame::Extent;
-use crate::segments::group::{Entry, Group};
+use crate::segments::frame::{self, Extent};
+use crate::segments::group::{self, Entry, Group};
 use crate::segments::list::Layers;
 use crate::segments::reader::{SegmentReader, read_extent};
 
@@ -28,10 +28,16 @@ impl Fetchers {
         fetcher.group(reader, &source.entry, ahead_max)
     }
 
-    /// Its bytes, which have not been checked.
-    pub(super) fn frame(&mut self, layers: &Layers, source: &Source) -> Result<Vec<u8>> {
+    /// Its frame with no salt, if that is sound and has the rows of its entry and no others.
+    pub(super) fn frame(&mut self, layers: &Layers, source: &Source) -> Result<Option<Vec<u8>>> {
         let (fetcher, reader, ahead_max) = self.choose(layers, source);
-        fetcher.read(reader, source.entry.extent, ahead_max)
+        let (entry, salt) = (&source.entry, reader.file().salt());
+        let mut bytes = fetcher.read(reader, entry.extent, ahead_max)?;
+        if !group::is_exactly(&bytes, salt, entry) {
+            return Ok(None);
+        }
+        frame::salt(&mut bytes, salt, entry.extent.offset);
+        Ok(Some(bytes))
     }
 
     #[inline]
@@ -73,7 +79,7 @@ impl Fetcher {
     ) -> Result<Group> {
         let offset = entry.extent.offset;
         let bytes = self.read(segment, entry.extent, ahead_max)?;
-        Group::decode(bytes, offset)
+        Group::decode(bytes, segment.file().salt(), offset)
             .filter(|group| group.is_listed_as(entry))
             .ok_or_else(|| segment.file().damage_at(offset.into()))
     }

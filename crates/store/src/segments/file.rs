@@ -1,7 +1,7 @@
 //! The life of a segment's file, which lies among RocksDB's in `rows/`.
 //!
 //! ```text
-//! NUMBER-RANK.new                   being written
+//! NUMBER-RANK.new                   being written, or of a change that has failed (`failed.rs`)
 //! NUMBER-RANK-SEQUENCE-WRITES.seg   whole, and renamed just before the write that lists it
 //! ```
 //!
@@ -22,6 +22,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use parking_lot::Mutex;
 use siding_disk::{Error, Result, check_scratch_room};
 use siding_platform::files::{FileExt, begin_writing_out, is_bad_sector, sync_directory};
+
+use crate::segments::frame::{FIRST_SALTED_FILE, Salt};
 
 /// A file goes to the disk in stretches of this length, as it is written. If all were left to its sync, every commit's own
 /// sync would wait behind a whole layer.
@@ -105,10 +107,11 @@ impl SegmentFolder {
     pub(crate) fn open(rows: &Path) -> Result<Arc<Self>> {
         let names = SegmentName::all_in(rows)?;
         let last = names.values().map(|it| it.number.max(it.rank)).max();
+        let next = last.unwrap_or(0).saturating_add(1);
         Ok(Arc::new(Self {
             rows: rows.to_owned(),
             unlisted: Mutex::new(names),
-            next_number: AtomicU64::new(last.unwrap_or(0).saturating_add(1)),
+            next_number: AtomicU64::new(next.max(FIRST_SALTED_FILE)),
         }))
     }
 
@@ -150,9 +153,11 @@ impl SegmentFolder {
         })
     }
 
-    /// Deletes what a crash has left. Call it once every listed file has been opened, and before the first write.
-    pub(crate) fn remove_unlisted(&self) -> Result<()> {
-        let unlisted = std::mem::take(&mut *self.unlisted.lock());
+    /// Deletes what a crash has left, but for the files whose numbers are `spared`. Call it once every listed file has been
+    /// opened, and before the first write.
+    pub(crate) fn remove_unlisted(&self, spared: impl Fn(u64) -> bool) -> Result<()> {
+        let mut unlisted = std::mem::take(&mut *self.unlisted.lock());
+        unlisted.retain(|number, _| !spared(*number));
         for name in unlisted.values() {
             fs::remove_file(name.path_in(&self.rows))?;
         }
@@ -183,6 +188,11 @@ pub(crate) struct SegmentFile {
 impl SegmentFile {
     fn file(&self) -> &File {
         self.file.as_ref().expect("it is open until it is dropped")
+    }
+
+    #[inline]
+    pub(super) fn salt(&self) -> Salt {
+        Salt::of_file(self.number)
     }
 
     pub(crate) fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
@@ -233,9 +243,23 @@ impl SegmentFile {
         Ok(())
     }
 
+    /// Undoes [`Self::name_after`].
+    pub(crate) fn take_name_back(&self) -> Result<()> {
+        let mut current = self.moment.lock();
+        if current.is_some() {
+            fs::rename(self.path_with(*current), self.path_with(None))?;
+            *current = None;
+        }
+        Ok(())
+    }
+
     /// A file must be kept while the list on disk may name it.
     pub(crate) fn set_kept(&self, is_kept: bool) {
         self.is_kept.store(is_kept, Relaxed);
+    }
+
+    pub(crate) fn is_kept(&self) -> bool {
+        self.is_kept.load(Relaxed)
     }
 
     pub(crate) fn path(&self) -> PathBuf {

@@ -55,14 +55,15 @@ pub fn read_segment_frame(tag: u8, contents: &[u8]) -> bool {
         out.extend_from_slice(contents);
         tag
     });
-    frame::salt(&mut bytes, OFFSET);
+    let salt = frame::Salt::default();
+    frame::salt(&mut bytes, salt, OFFSET);
     match tag {
-        frame::FOOTER => Footer::decode(&bytes, OFFSET).is_some(),
-        frame::INDEX_PAGE => Page::decode(&bytes, &summary()).is_some_and(|page| {
+        frame::FOOTER => Footer::decode(&bytes, salt, OFFSET).is_some(),
+        frame::INDEX_PAGE => Page::decode(&bytes, salt, &summary()).is_some_and(|page| {
             let first = page.seek(0, summary().first);
             (first..page.len()).all(|place| page.entry(place).window == summary().first)
         }),
-        _ => Group::decode(bytes, OFFSET).is_some_and(|group| {
+        _ => Group::decode(bytes, salt, OFFSET).is_some_and(|group| {
             let is_read = |row: Ending| group.row(group.number_of(row)).to_record().is_ok();
             group.members.endings().all(is_read)
         }),

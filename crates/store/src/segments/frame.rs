@@ -4,7 +4,8 @@
 //! | checksum: 4 | the length of all this: 4 | tag: 1 | contents |
 //! ```
 //!
-//! The checksum covers all that follows it, and is salted with the frame's offset, so sound bytes in the wrong place fail too.
+//! The checksum covers all that follows it, and is salted with the frame's file and offset. So sound bytes in the wrong place
+//! fail too, and so do those of a replaced segment, which a lost write leaves in its successor.
 
 pub(super) const HEAD_LEN: usize = 9;
 const CHECKSUM_LEN: usize = 4;
@@ -12,6 +13,27 @@ const CHECKSUM_LEN: usize = 4;
 /// The tags of the frames that are not groups, whose tags are all lower.
 pub(super) const INDEX_PAGE: u8 = 0x80;
 pub(super) const FOOTER: u8 = 0x81;
+
+/// The files that are numbered lower are of format 12, whose frames are tied only to their offsets.
+pub(super) const FIRST_SALTED_FILE: u64 = 1_000_000_000;
+
+/// What ties frames to their file.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Salt(u32);
+
+impl Salt {
+    pub(super) fn of_file(number: u64) -> Self {
+        if number < FIRST_SALTED_FILE {
+            return Self::default();
+        }
+        // An odd factor gives neighbouring files different salts, which differ in many bits.
+        Self((number as u32).wrapping_mul(0x9e37_79b1))
+    }
+
+    fn at(self, offset: u32) -> u32 {
+        self.0 ^ !offset
+    }
+}
 
 /// Where a frame is in its file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,10 +63,10 @@ pub(super) fn put(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>) -> u8) -> u
     length
 }
 
-/// Binds the frame that `bytes` start with to its `offset`, and returns its checksum.
-pub(super) fn salt(bytes: &mut [u8], offset: u32) -> u32 {
+/// Binds the frame that `bytes` start with to its file and `offset`, and returns its checksum. Doing so again undoes it.
+pub(super) fn salt(bytes: &mut [u8], file: Salt, offset: u32) -> u32 {
     let stored = bytes.first_chunk_mut().expect("a frame starts there");
-    let checksum = u32::from_le_bytes(*stored) ^ !offset;
+    let checksum = u32::from_le_bytes(*stored) ^ file.at(offset);
     *stored = checksum.to_le_bytes();
     checksum
 }
@@ -55,12 +77,12 @@ pub(super) fn claimed_length(head: &[u8]) -> Option<u32> {
     Some(u32::from_le_bytes(*length))
 }
 
-/// The tag and the contents, if `frame` is exactly one sound frame that belongs at `offset`.
+/// The tag and the contents, if `frame` is exactly one sound frame that belongs at `offset` of this file.
 #[inline]
-pub(super) fn open(frame: &[u8], offset: u32) -> Option<(u8, &[u8])> {
+pub(super) fn open(frame: &[u8], file: Salt, offset: u32) -> Option<(u8, &[u8])> {
     let (stored, checked) = frame.split_first_chunk()?;
     let (head, contents) = frame.split_at_checked(HEAD_LEN)?;
     let is_sound = claimed_length(head)? as usize == frame.len()
-        && u32::from_le_bytes(*stored) == crc32fast::hash(checked) ^ !offset;
+        && u32::from_le_bytes(*stored) == crc32fast::hash(checked) ^ file.at(offset);
     is_sound.then_some((head[HEAD_LEN - 1], contents))
 }

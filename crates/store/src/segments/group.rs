@@ -15,7 +15,7 @@ use siding_crdt::{Record, RowKey};
 use smallvec::SmallVec;
 
 use crate::packs::format::{Pack, StoredRow};
-use crate::segments::frame::{self, Extent};
+use crate::segments::frame::{self, Extent, Salt};
 use crate::segments::window::{Ending, Members, Window};
 
 const ARE_MARKERS: u8 = 1;
@@ -122,8 +122,9 @@ struct Head<'a> {
 }
 
 #[inline]
-fn read_head(frame: &[u8], offset: u32) -> Option<Head<'_>> {
-    let (tag, contents) = frame::open(frame, offset).filter(|(tag, _)| *tag < 2 * IS_COMPRESSED)?;
+fn read_head(frame: &[u8], file: Salt, offset: u32) -> Option<Head<'_>> {
+    let (tag, contents) =
+        frame::open(frame, file, offset).filter(|(tag, _)| *tag < 2 * IS_COMPRESSED)?;
     let mut reader = Reader(contents);
     let first = RowKey::from_bytes(reader.take(RowKey::LEN)?)?;
     let members = Members {
@@ -143,20 +144,20 @@ fn read_head(frame: &[u8], offset: u32) -> Option<Head<'_>> {
 }
 
 /// Whether `frame` is a sound group with the rows of `entry` and no others.
-pub(super) fn is_exactly(frame: &[u8], entry: &Entry) -> bool {
-    read_head(frame, entry.extent.offset)
+pub(super) fn is_exactly(frame: &[u8], file: Salt, entry: &Entry) -> bool {
+    read_head(frame, file, entry.extent.offset)
         .is_some_and(|head| (head.window, head.members) == (entry.window, entry.members))
 }
 
 impl Group {
     /// `None` unless `bytes` are a sound group that belongs at `offset`.
-    pub(super) fn decode(bytes: Vec<u8>, offset: u32) -> Option<Self> {
+    pub(super) fn decode(bytes: Vec<u8>, file: Salt, offset: u32) -> Option<Self> {
         let Head {
             tag,
             window,
             members,
             body,
-        } = read_head(&bytes, offset)?;
+        } = read_head(&bytes, file, offset)?;
         let (start, bytes) = match tag & IS_COMPRESSED {
             0 => (bytes.len() - body.len(), bytes),
             _ => (0, decompress(body)?),

@@ -12,7 +12,7 @@
 use siding_crdt::RowId;
 use siding_crdt::bytes::{Reader, put_sized, put_varint};
 
-use crate::segments::frame::{self, Extent};
+use crate::segments::frame::{self, Extent, Salt};
 use crate::segments::group::Entry;
 use crate::segments::window::{Members, NUMBER_BITS, Window};
 
@@ -140,9 +140,9 @@ pub(super) struct Page {
 
 impl Page {
     /// `None` unless `bytes` are the sound page that `summary` tells of.
-    pub(super) fn decode(bytes: &[u8], summary: &PageSummary) -> Option<Self> {
+    pub(super) fn decode(bytes: &[u8], file: Salt, summary: &PageSummary) -> Option<Self> {
         let offset = summary.extent.offset;
-        let (frame::INDEX_PAGE, contents) = frame::open(bytes, offset)? else {
+        let (frame::INDEX_PAGE, contents) = frame::open(bytes, file, offset)? else {
             return None;
         };
         let (mut reader, mut last) = (Reader(contents), None);
@@ -274,8 +274,8 @@ impl Footer {
     }
 
     /// `None` unless `bytes` are a sound footer that belongs at `offset`.
-    pub(super) fn decode(bytes: &[u8], offset: u32) -> Option<Self> {
-        let (frame::FOOTER, contents) = frame::open(bytes, offset)? else {
+    pub(super) fn decode(bytes: &[u8], file: Salt, offset: u32) -> Option<Self> {
+        let (frame::FOOTER, contents) = frame::open(bytes, file, offset)? else {
             return None;
         };
         let mut reader = Reader(contents.split_last_chunk::<4>()?.0);

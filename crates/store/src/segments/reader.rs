@@ -130,7 +130,7 @@ pub(super) fn read_extent(file: &SegmentFile, extent: Extent) -> Result<Vec<u8>>
 }
 
 pub(super) fn read_page(file: &SegmentFile, summary: &PageSummary) -> Result<Page> {
-    let page = Page::decode(&read_extent(file, summary.extent)?, summary);
+    let page = Page::decode(&read_extent(file, summary.extent)?, file.salt(), summary);
     page.ok_or_else(|| file.damage_at(summary.extent.offset.into()))
 }
 
@@ -146,7 +146,7 @@ pub(super) fn read_footer(file: &SegmentFile, length: u64) -> Result<(Footer, u3
     let length = u32::from_le_bytes(own_length);
     let offset = end.checked_sub(length).ok_or_else(damage)?;
     let bytes = read_extent(file, Extent { offset, length })?;
-    let footer = Footer::decode(&bytes, offset).ok_or_else(damage)?;
+    let footer = Footer::decode(&bytes, file.salt(), offset).ok_or_else(damage)?;
     let seal = bytes.first_chunk().expect("a frame starts with a checksum");
     Ok((footer, u32::from_le_bytes(*seal)))
 }

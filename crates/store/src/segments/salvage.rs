@@ -99,7 +99,8 @@ impl Remains {
             }
             if held.as_ref().is_none_or(|(it, _)| *it != entry.extent) {
                 let bytes = unless_damaged(read_extent(file, entry.extent))?;
-                let group = bytes.and_then(|bytes| Group::decode(bytes, entry.extent.offset));
+                let group =
+                    bytes.and_then(|bytes| Group::decode(bytes, file.salt(), entry.extent.offset));
                 held = Some((entry.extent, group.filter(|it| it.is_listed_as(entry))));
             }
             let group = held.as_ref().and_then(|(_, group)| group.as_ref());
@@ -137,7 +138,7 @@ impl Walk {
             let length = bytes.len() as u32;
             if let Some(Group {
                 window, members, ..
-            }) = Group::decode(bytes, offset)
+            }) = Group::decode(bytes, file.salt(), offset)
             {
                 let extent = Extent { offset, length };
                 walk.groups.push(Entry {
@@ -168,7 +169,7 @@ fn frame_at(file: &SegmentFile, offset: u32, length_max: u32) -> Result<Option<V
     let Some(length) = length.filter(|it| *it <= length_max) else {
         return Ok(None);
     };
-    Ok(read(length)?.filter(|bytes| frame::open(bytes, offset).is_some()))
+    Ok(read(length)?.filter(|bytes| frame::open(bytes, file.salt(), offset).is_some()))
 }
 
 /// The offset of the first sound frame from `offset` on, or else `end`.

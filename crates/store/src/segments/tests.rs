@@ -368,7 +368,11 @@ fn wrong_bytes_under_a_right_checksum_never_panic() {
             out.extend(contents);
             tag ^ (random.random_range(0..16u8) * u8::from(turn % 11 == 0))
         });
-        let checksum = frame::salt(&mut forged, range.start as u32);
+        let checksum = frame::salt(
+            &mut forged,
+            victim.segment.file().salt(),
+            range.start as u32,
+        );
         victim.segment.listing.seal = if tag == frame::FOOTER { checksum } else { seal };
         let mut bytes = victim.bytes.clone();
         bytes[range].copy_from_slice(&forged);
@@ -417,23 +421,46 @@ fn sample_rows() -> Rows {
     rows
 }
 
-/// Never write this file again: folders have segments like it.
-#[test]
-fn a_segment_of_format_12_is_read() {
+/// Reads `bytes` as the segment with this number. They must have the rows of [`sample_rows`].
+fn read_sample(number: u64, bytes: &[u8]) {
     let place = tempfile::tempdir().unwrap();
-    let (rows, bytes) = (sample_rows(), include_bytes!("sample.seg"));
-    let folder = SegmentFolder::open(place.path()).unwrap();
+    fs::write(place.path().join(format!("{number:06}-1-0-0.seg")), bytes).unwrap();
+    let (rows, folder) = (sample_rows(), SegmentFolder::open(place.path()).unwrap());
+    let file = folder.existing(number).unwrap();
     let mut segment = write(&folder, 1, &Vec::from_iter(&rows));
-    fs::write(segment.file().path(), bytes).unwrap();
-    let remains = Remains::read(segment.file(), bytes.len() as u64).unwrap();
+    let remains = Remains::read(&file, bytes.len() as u64).unwrap();
     (segment.listing.bytes, segment.listing.seal) = (bytes.len() as u64, remains.seal.unwrap());
-    segment.reader = SegmentReader::new(segment.file().clone(), &segment.listing);
+    segment.reader = SegmentReader::new(file, &segment.listing);
     segment.reader.verify().unwrap();
     let layers = Arc::new(Layers::new(vec![segment]));
     assert_eq!(
         Rows::from_iter(scan(&layers, START, END, true).unwrap()),
         rows
     );
+}
+
+/// Never write these files again: folders have segments like them.
+#[test]
+fn a_segment_of_format_12_is_read() {
+    read_sample(1, include_bytes!("sample.seg"));
+}
+
+#[test]
+fn a_segment_of_format_13_is_read() {
+    read_sample(1_000_000_000, include_bytes!("salted.seg"));
+}
+
+#[test]
+fn a_group_of_an_earlier_segment_at_the_same_offset_is_noticed() {
+    let place = tempfile::tempdir().unwrap();
+    let folder = SegmentFolder::open(place.path()).unwrap();
+    let key = any_key(&mut StdRng::seed_from_u64(3), 1);
+    let [earlier, later] = [1, 2].map(|byte| write(&folder, 1, &[(&key, &vec![byte])]));
+    let stale = fs::read(earlier.file().path()).unwrap();
+    let group = &stale[..frame::claimed_length(&stale).unwrap() as usize];
+    later.file().write_at(group, 0).unwrap();
+    let found = Layers::new(vec![later]).get(&key, <[u8]>::to_vec);
+    assert!(matches!(found, Err(Error::Damaged(_))));
 }
 
 #[test]

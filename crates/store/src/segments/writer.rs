@@ -92,7 +92,7 @@ impl SegmentBuilder {
         Footer { digest, pages }.put(&mut out);
         let footer = &mut out[footer_start..];
         let offset = self.reserve(footer.len())?;
-        let seal = frame::salt(footer, offset);
+        let seal = frame::salt(footer, self.file.salt(), offset);
         self.file.write_at(&out, length)?;
 
         let listing = Listing {
@@ -117,7 +117,7 @@ impl SegmentBuilder {
             let start = out.len();
             let length = index::put_page(page, out);
             let offset = self.reserve(length as usize)?;
-            frame::salt(&mut out[start..], offset);
+            frame::salt(&mut out[start..], self.file.salt(), offset);
             pages.push(PageSummary {
                 first: page[0].window,
                 last: last.window,
@@ -149,14 +149,12 @@ impl PartWriter {
 
     /// Adds the rows of the window that `rows` has just peeked into, if their group can be copied as it is. Tells whether so.
     pub(crate) fn copy_window(&mut self, rows: &mut LayerCursor) -> Result<bool> {
-        let Some((entry, mut frame)) = rows.take_frame()? else {
+        let Some((entry, frame)) = rows.take_frame()? else {
             return Ok(false);
         };
         for ending in entry.members.endings() {
             self.part.note_row(entry.window.row(ending));
         }
-        // Salting it again takes the salt out.
-        frame::salt(&mut frame, entry.extent.offset);
         self.encoder.add_frame(entry, &frame);
         self.write_if_due()?;
         Ok(true)
@@ -188,7 +186,8 @@ impl PartWriter {
         for mut entry in groups.entries.drain(..) {
             let frame = &mut groups.frames[entry.extent.offset as usize..];
             entry.extent.offset += start;
-            part.digest = part.digest.rotate_left(1) ^ frame::salt(frame, entry.extent.offset);
+            let checksum = frame::salt(frame, self.builder.file.salt(), entry.extent.offset);
+            part.digest = part.digest.rotate_left(1) ^ checksum;
             part.entries.push(entry);
         }
         self.builder.file.write_at(&groups.frames, start.into())?;

@@ -8,6 +8,8 @@
 //! rows.upgraded-N/   the finished twin, of format N. It takes the place of rows/ once FORMAT is N, and is thrown away until then.
 //! ```
 //!
+//! If `rows` is a link or a mount point, it stays one, and is given the twin's files.
+//!
 //! A database that is too damaged for that is set aside as it is, with a `FORMAT` of its own by which the salvage reads it.
 
 use std::fs;
@@ -17,7 +19,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use siding_crdt::VersionVector;
-use siding_disk::{Error, Result};
+use siding_disk::{Error, Result, disk_size, free_bytes};
 use siding_platform::files::{sync_directory, sync_file};
 
 use crate::input::batch::Batch;
@@ -34,6 +36,7 @@ use crate::rocks::engine::{Engine, Writes};
 use crate::rocks::errors::from_rocksdb;
 use crate::rocks::health::{bytes_in, room_for};
 use crate::rocks::log_files;
+use crate::rocks::tuning::Room;
 use crate::start::format_2::{DatabaseOfFormat2, refuse_held_batches};
 use crate::start::packs::{free_packs, move_into_segments};
 use crate::start::progress::Progress;
@@ -73,7 +76,11 @@ pub fn upgrade_folder(
     tracing::info!(from = number, to = FORMAT, "upgrading the folder");
     discard_work(&folder)?;
     put_back_if_given_up(&folder)?;
-    let room = room_for(&folder.rows());
+    // The twin is made on the folder's own disk, wherever `rows` is.
+    let room = Room {
+        used: room_for(&folder.rows()).used,
+        free: free_bytes(path).unwrap_or(u64::MAX),
+    };
     let needed = bytes_needed(&folder, format);
     let lacks_room = |needed: u64| Error::NoRoomToUpgrade {
         needed_mb: needed.div_ceil(1 << 20),
@@ -82,7 +89,8 @@ pub fn upgrade_folder(
     if room.free < needed {
         return Err(lacks_room(needed));
     }
-    match make_twin(&folder, format, options, schema, on_opening) {
+    let made = make_twin(&folder, format, options, schema, on_opening);
+    match made.and_then(|()| check_room_in_place(&folder)) {
         // This is the step that decides, and it takes no room.
         Ok(()) => fs::rename(path.join(WORK).join(FORMAT_FILE), path.join(FORMAT_FILE))?,
         Err(error) => {
@@ -236,7 +244,7 @@ fn convert(
 
 /// Tables and segments never change, so the two databases can share those.
 fn mirror(from: &Path, to: &Path) -> io::Result<()> {
-    fs::create_dir(to)?;
+    fs::create_dir_all(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         let (from, to) = (entry.path(), to.join(entry.file_name()));
@@ -320,9 +328,49 @@ fn put_in_place(folder: &Folder, twin: &str) -> Result<()> {
     if folder.has(twin) {
         // The old database may go only once no power cut can bring the old FORMAT back.
         folder.sync()?;
-        remove(&folder.rows())?;
-        fs::rename(folder.path().join(twin), folder.rows())?;
+        let (twin, rows) = (folder.path().join(twin), folder.rows());
+        if remove_database(&rows)? {
+            fs::rename(twin, rows)?;
+        } else {
+            mirror(&twin, &rows)?;
+            // The twin must lose its name at once, since what is left of it would be put in place again.
+            let work = folder.path().join(WORK);
+            remove(&work)?;
+            fs::rename(twin, work)?;
+        }
         folder.sync()?;
+    }
+    Ok(())
+}
+
+/// Removes the files in `rows`, and tells whether the directory has gone too. It stays if it is a link or a mount point, or
+/// has directories in it. Files that are not the database's have gone into the twin as well, and come back with it.
+fn remove_database(rows: &Path) -> io::Result<bool> {
+    if !rows.exists() {
+        return Ok(true);
+    }
+    for entry in fs::read_dir(rows)? {
+        let path = entry?.path();
+        if path.is_file() {
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(!rows.is_symlink() && fs::remove_dir(rows).is_ok())
+}
+
+/// Fails unless the finished twin fits in place of the old database, which may be on another disk.
+fn check_room_in_place(folder: &Folder) -> Result<()> {
+    let size_of_disk = |path: &Path| disk_size(path).map(|(_, total)| total);
+    let (old, twin) = (folder.rows(), folder.path().join(finished(FORMAT)));
+    let room = room_for(&old);
+    let needed = (room_for(&twin).used + SLACK_BYTES).saturating_sub(room.used);
+    if size_of_disk(&old) != size_of_disk(&twin) && room.free < needed {
+        return Err(Error::UpgradeRefused(format!(
+            "the disk of {} needs {} MB of free space, and has {} MB. Free some, and start again",
+            old.display(),
+            needed.div_ceil(1 << 20),
+            room.free >> 20
+        )));
     }
     Ok(())
 }

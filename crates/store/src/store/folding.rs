@@ -85,10 +85,16 @@ impl Store {
         let keys_max = options.cache_bytes / BYTES_FOR_EACH_FILTERED_KEY;
         let is_made = rows > options.small_rows * 4
             && (engine.loose_filters).provide(&engine.db, rows, keys_max);
-        if is_made {
-            self.renew_snapshot(&self.shared.commit_lock.lock());
+        if !is_made {
+            return false;
         }
-        is_made
+        let lock = self.shared.commit_lock.lock();
+        // This is the one snapshot that no write of its own precedes.
+        if engine.is_ahead_of_snapshots() {
+            return false;
+        }
+        self.renew_snapshot(&lock);
+        true
     }
 
     pub(super) fn table_due_for_folding(&self) -> Option<TableId> {
