@@ -4,7 +4,7 @@ import shutil
 import signal
 import subprocess
 
-from rig import Skip, answer, case, expected_failure, until
+from rig import Skip, answer, case, until
 from steps_backups import COUNT, ROWS
 from steps_crews import JOBS
 from steps_disk import under_quota
@@ -34,7 +34,6 @@ def folder_is_used_again(f, is_full):
     f.expect((other.dir / "rows").exists(), f"spared: the other node is erased with its unsent commit, and {os.listdir(other.dir)} is left")
 
 
-@expected_failure
 @case("loss", "CREW-6")
 def node_that_is_moved_into_a_folder_wiped_on_a_full_disk_is_not_erased(f):
     folder_is_used_again(f, True)
@@ -79,7 +78,6 @@ def upgrade_with_a_disk_at(f, name):
         subprocess.run(["umount", "-l", place])
 
 
-@expected_failure
 @case("stuck", "VAULT-2")
 def upgrade_leaves_a_node_whose_rows_are_a_mount_point_to_neither_release(f):
     upgrade_with_a_disk_at(f, "rows")
@@ -109,7 +107,6 @@ def wipe_linked_rows(f, upgrades):
         f.note("0.6.0 reads", answer(found.start(), COUNT), "rows from what is left")
 
 
-@expected_failure
 @case("hole", "VAULT-3")
 def upgrade_leaves_the_old_database_behind_a_link_where_no_wipe_reaches_it(f):
     wipe_linked_rows(f, upgrades=True)
@@ -140,7 +137,6 @@ def restore_over_a_folder_that_was_put_back(f, is_interrupted):
     f.expect((depot.dir / "depot.old/rows").exists(), f"keeps: the restore has deleted the old folder, and says: {done.stdout.strip()}")
 
 
-@expected_failure
 @case("loss", "VAULT-4")
 def second_try_of_a_restore_deletes_whatever_was_put_in_its_folder(f):
     restore_over_a_folder_that_was_put_back(f, is_interrupted=True)
@@ -168,7 +164,6 @@ def restore_a_backup_that_was_moved_in(f, is_interrupted):
     f.expect((depot.dir / "depot.backup").exists(), f"keeps: the backup is gone, the folder has {os.listdir(depot.dir)}, and the restore says: {done.stderr[-300:]}")
 
 
-@expected_failure
 @case("loss", "VAULT-4")
 def second_try_of_a_restore_deletes_its_own_backup(f):
     """The operator stops a slow restore, and moves the backup to the node's own disk."""

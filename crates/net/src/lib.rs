@@ -41,7 +41,7 @@ pub use fleet::collection::Collection;
 pub use fleet::leaving::heads_in;
 pub use fleet::releases::must_be_upgraded;
 pub use fleet::safety::{Effort, Safety};
-pub use fleet::wipe::WIPED;
+pub use fleet::wipe::{WIPED, has_other_node_than_wiped, mark_wiped};
 pub use greeting::LastSeen;
 pub use network::{CopyProgress, Network};
 pub use office_notices::Event;

@@ -1,19 +1,19 @@
 //! Erasing the folder of a node that a depot has ordered to.
 //!
 //! The marker comes first and stays. So a wipe that is cut short goes on at the next start, and the empty folder never founds a fleet.
-//! It has the hash of the node's key, so that it never erases another node that has been copied into the folder.
+//! It takes the place of the node's key and has its hash, so that it never erases another node that has been copied into the folder.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use siding_net::WIPED;
+use siding_net::{WIPED, has_other_node_than_wiped, mark_wiped};
 use siding_platform::files::sync_directory;
+use siding_store::KEY_FILE;
 
-const KEY: &str = "node.key";
 /// These go first, since the rest is of little use without them.
-const FIRST: [&str; 2] = [KEY, "rows"];
+const FIRST: [&str; 2] = [KEY_FILE, "rows"];
 /// An operator may have put these on another disk, behind a symbolic link. No other link is followed.
 const MAY_BE_LINKS: [&str; 4] = ["rows", "blobs", "staging", "relays"];
 
@@ -23,20 +23,13 @@ pub fn refuse_wiped(folder: &Path) -> Result<()> {
     if !marker.exists() {
         return Ok(());
     }
-    let noted = fs::read(&marker).unwrap_or_default();
-    if let Ok(wiped) = blake3::Hash::from_slice(&noted)
-        && hash_of_key(folder).is_some_and(|found| found != wiped)
-    {
+    if has_other_node_than_wiped(folder)? {
         bail!(
             "a node was wiped in this folder, and it now has the files of another; to start that one, remove {}",
             marker.display()
         );
     }
     wipe(folder)
-}
-
-fn hash_of_key(folder: &Path) -> Option<blake3::Hash> {
-    Some(blake3::hash(&fs::read(folder.join(KEY)).ok()?))
 }
 
 /// Erases all in the folder, and fails with a message that says so.
@@ -58,27 +51,15 @@ fn erase(folder: &Path) -> io::Result<()> {
     }
     names.retain(|name| name != WIPED);
     names.sort_by_key(|name| !FIRST.iter().any(|first| name == first));
-    let mut marked = mark(folder);
+    let mut marked = mark_wiped(folder);
     // One file that cannot be removed must not save the others.
     let mut removed = Ok(());
     for name in names {
         let follows_link = MAY_BE_LINKS.iter().any(|it| name == *it);
         removed = removed.and(remove(&folder.join(name), follows_link));
-        marked = marked.or_else(|_| mark(folder));
+        marked = marked.or_else(|_| mark_wiped(folder));
     }
     removed.and(marked).and(sync_directory(folder))
-}
-
-fn mark(folder: &Path) -> io::Result<()> {
-    let path = folder.join(WIPED);
-    let mut marker = File::options().create(true).append(true).open(path)?;
-    if marker.metadata()?.len() == 0
-        && let Some(hash) = hash_of_key(folder)
-    {
-        // On a full disk an empty marker must do.
-        _ = (marker.write_all(hash.as_bytes())).and_then(|()| marker.sync_all());
-    }
-    sync_directory(folder)
 }
 
 fn remove(path: &Path, follows_link: bool) -> io::Result<()> {

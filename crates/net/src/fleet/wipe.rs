@@ -3,10 +3,14 @@
 //! A revoked node is told nothing but its refusal, so the order goes with that. Only the last frame of a connection has it:
 //! everywhere else the refusal is an ordinary one.
 
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use siding_members::{Credential, Refusal, Restriction, WipeOrder};
-use siding_store::NodeId;
+use siding_platform::files::sync_directory;
+use siding_store::{KEY_FILE, NodeId};
 
 use crate::Result;
 use crate::greeting::Rejection;
@@ -15,7 +19,46 @@ use crate::node::Node;
 /// A file in the node's folder. Once it is there, the folder is only ever opened to erase the rest.
 pub const WIPED: &str = "WIPED";
 
+const KEY_BYTES: usize = 32;
+
 pub(crate) const WIPING: &str = "a depot has revoked this node, and ordered it to erase its data";
+
+/// Turns the node's key into the marker, which is one step and takes no room, and then writes the key's hash over it.
+pub fn mark_wiped(folder: &Path) -> io::Result<()> {
+    let path = folder.join(WIPED);
+    match fs::rename(folder.join(KEY_FILE), &path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        renamed => renamed?,
+    }
+    let mut options = File::options();
+    let mut marker = options
+        .create(true)
+        .truncate(false)
+        .write(true)
+        .open(&path)?;
+    // Until the renaming is on disk, a power cut could leave the node with a hash for its key.
+    sync_directory(folder)?;
+    let key = fs::read(&path)?;
+    if key.len() == KEY_BYTES && marker.write_all(hash_of(&key).as_bytes()).is_err() {
+        // Even an overwrite can need room. An empty marker names no node.
+        marker.set_len(0)?;
+    }
+    marker.sync_all()
+}
+
+/// Whether the folder has a key, and its marker is not known to be that node's.
+pub fn has_other_node_than_wiped(folder: &Path) -> io::Result<bool> {
+    match fs::read(folder.join(KEY_FILE)) {
+        Ok(key) => Ok(fs::read(folder.join(WIPED))? != hash_of(&key).as_bytes()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+/// It is longer than a key, by which a marker that still has the key is told.
+fn hash_of(key: &[u8]) -> String {
+    blake3::hash(key).to_string()
+}
 
 impl Node {
     /// How `rejection` is sent to the bearer of `credential`.
@@ -69,8 +112,8 @@ impl Node {
             return;
         }
         tracing::error!("{WIPING}");
-        // On a full disk it is tried again once some files are gone.
-        _ = self.store.keep_spare(WIPED, &[]);
+        // The erasing tries it again.
+        _ = mark_wiped(self.store.folder());
         self.breakdown.send_replace(Some(WIPING.to_owned()));
     }
 }
