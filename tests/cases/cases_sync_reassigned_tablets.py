@@ -97,7 +97,6 @@ def reassigned_with_room(f, was_full):
         f.expect([] not in seen, f"never empty: with {free} MB free, {seen.count([])} of {len(seen)} answers had no row of either region")
 
 
-@expected_failure
 @case("wrong", "CREW-7")
 def tablet_whose_disk_was_once_full_shows_its_old_region_until_it_has_the_new(f):
     """A mate's batch did not fit. The room has long been freed, and those rows have come from the depot."""

@@ -161,7 +161,7 @@ impl Roster {
         if history.has(certificate.claim.invite) {
             return Ok(self.resolve(history)?.and_then(|member| member.shut_out));
         }
-        if let Some(objection) = self.objection(certificate.claim.invite, node)? {
+        if let Some(objection) = self.objection_to(&history, certificate)? {
             return Ok(Some(objection));
         }
         if !self.may_invite(

@@ -58,6 +58,8 @@ struct Listing {
     handing_over: BTreeMap<NodeId, ScopeSet>,
     /// The depots that are shut out or replaced.
     former_depots: BTreeSet<NodeId>,
+    /// The nodes that are barred from an invite on record which has yet to be revoked.
+    barred: BTreeSet<NodeId>,
     /// A policy outlasts its setter.
     policies: BTreeMap<NodeId, StatedPolicy>,
 }
@@ -119,6 +121,11 @@ impl Directory {
         self.editions.namesakes += u64::from(nodes.contains(&own));
         let mut changes_census = false;
         for member in &members {
+            if member.shut_out.is_some() && !roster.barred_invites(member.node)?.is_empty() {
+                self.listing.barred.insert(member.node);
+            } else {
+                self.listing.barred.remove(&member.node);
+            }
             if let Some(policy) = member.stated_policy {
                 changes_census |= self.listing.policies.insert(member.node, policy) != Some(policy);
             }
@@ -143,6 +150,10 @@ impl Directory {
 
     pub(crate) fn editions(&self) -> Editions {
         self.editions
+    }
+
+    pub(crate) fn barred_nodes(&self) -> BTreeSet<NodeId> {
+        self.listing.barred.clone()
     }
 
     /// The other nodes that have the name of `own`, unless they or it are shut out.

@@ -23,6 +23,7 @@
 //!                          * COPY_POLICY          StatedPolicy  the same
 //!                          * ABSENT               u32           any other depot
 //!                          * LEVEL                Level         a depot, or the node itself
+//!                          * BARRED               -             a node with the `members` right: its time is when the node was last revoked
 //! INVITES   invite           BOOKING              Booking       the same
 //!                            OFFERED              Scopes        the same
 //!                            DISOWNED             -             the same
@@ -91,6 +92,9 @@ pub(crate) const WIPE: ColumnId = ColumnId(41);
 
 /// The scopes that an invite gives. They are stated only to be listed, since the invite itself carries them.
 pub(crate) const OFFERED: ColumnId = ColumnId(48);
+
+/// No invite that is older than this cell lets the node in (see `barring.rs`).
+pub(crate) const BARRED: ColumnId = ColumnId(49);
 
 /// Whether a depot writes the column of [`NODES`] with no operator.
 pub(crate) fn is_routine(column: ColumnId) -> bool {

@@ -13,6 +13,7 @@
 mod addresses;
 mod admission;
 mod allowance;
+mod barring;
 mod bookings;
 mod calendar;
 mod calendar_keeping;

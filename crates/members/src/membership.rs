@@ -53,6 +53,8 @@ pub struct Membership {
     pub(crate) turn: Mutex<()>,
     /// An invite, and the name to use with it, that the disk would not take. Locked before `turn`.
     unsaved_invite: Mutex<Option<(Invite, String)>>,
+    /// The peers that were let in before this node could write them down. No other lock is taken while it is held.
+    unrecorded: Mutex<BTreeMap<NodeId, Credential>>,
     /// Random. It tells this run from the folder's others, and from those of its copies.
     run: u64,
     /// No other lock is taken while it is held.
@@ -72,6 +74,7 @@ impl Membership {
         Self {
             turn: Mutex::default(),
             unsaved_invite: Mutex::default(),
+            unrecorded: Mutex::default(),
             run: rand::random(),
             directory: Mutex::default(),
             revocations_seen: Mutex::default(),
@@ -307,10 +310,13 @@ impl Membership {
         }
         let is_new = is_new_to(&roster)?;
         let own = roster.member(self.store.node())?;
+        let can_record = self.can_record(&roster, credential)?;
+        if is_new && !can_record {
+            self.unrecorded.lock().insert(node, credential.clone());
+        }
         if let Some(own) = own.as_ref().filter(|_| is_new) {
             let mut change = Change::default();
-            // Our other peers would refuse the record without its issuer's. The bearer has both, and will send them.
-            if roster.member(certificate.offer().issuer)?.is_some() {
+            if can_record {
                 let kind = if own.rights.members {
                     Kind::Vouched
                 } else {
@@ -332,6 +338,26 @@ impl Membership {
             member: roster.bearer(credential)?,
             witness,
         }))
+    }
+
+    /// Our other peers would refuse the record of an enrolment without those of this node and of the invite's issuer.
+    fn can_record(&self, roster: &Roster, credential: &Credential) -> Result<bool> {
+        let issuer = credential.certificate().offer().issuer;
+        Ok(roster.member(self.store.node())?.is_some() && roster.member(issuer)?.is_some())
+    }
+
+    /// Writes down the peers that were let in before that was possible. Nobody else may ever do it, if they call only here.
+    pub fn record_admitted(&self) -> Result<()> {
+        let unrecorded = self.unrecorded.lock().clone();
+        for (node, credential) in unrecorded {
+            if self.can_record(&self.roster(), &credential)? {
+                // Its invite had not expired when it called. If it is refused for another reason now, there is nothing to write.
+                _ = self.admit(node, &credential, Caller::ThisNode)?;
+                let mut unrecorded = self.unrecorded.lock();
+                unrecorded.retain(|_, other| *other != credential);
+            }
+        }
+        Ok(())
     }
 
     /// Makes `count` invites, each good for one node.
@@ -530,8 +556,9 @@ impl Membership {
         }
         last.check((&roster, own.node), &revoked)?;
         let invites = Vec::from_iter(change.rows.keys().map(|key| key.row));
-        if remains == Remains::Wipe {
-            for node in nodes {
+        for node in nodes {
+            change.replace(node, layout::BARRED, &());
+            if remains == Remains::Wipe {
                 self.order_wipe(&mut change, &roster, &own, node)?;
             }
         }

@@ -339,6 +339,43 @@ impl Roster {
         Ok(is_anothers.then_some(Refusal::InviteUsed))
     }
 
+    /// The same for a certificate of the node of `history`, which may also be [barred](Self::is_barred) from its invite.
+    pub(crate) fn objection_to(
+        &self,
+        history: &History,
+        certificate: &Certificate,
+    ) -> Result<Option<Refusal>> {
+        let Claim { invite, node, .. } = certificate.claim;
+        match self.objection(invite, node)? {
+            None if self.is_barred(history, invite)? => Ok(Some(Refusal::Revoked)),
+            objection => Ok(objection),
+        }
+    }
+
+    /// Whether the node of `history` has been revoked since `invite` was made. Both times are those of cells, so an invite
+    /// that was made in sight of the revocation is later, whatever the depots' clocks say.
+    fn is_barred(&self, history: &History, invite: InviteId) -> Result<bool> {
+        let Some(barred_at) = history.micros_of(layout::BARRED) else {
+            return Ok(false);
+        };
+        let row = &self.invite(invite)?.document;
+        // A booking may have been stated again later, but it is all that an invite of 0.6.0 has.
+        let made = row.cell(layout::OFFERED).or(row.cell(layout::BOOKING));
+        Ok(made.is_some_and(|cell| cell.version.time.micros < barred_at))
+    }
+
+    /// The invites on record that `node` is barred from, and that have yet to be revoked.
+    pub(crate) fn barred_invites(&self, node: NodeId) -> Result<Vec<InviteId>> {
+        let (history, mut barred) = (self.history(node)?, Vec::new());
+        for certificate in &history.certificates {
+            let invite = certificate.claim.invite;
+            if self.is_barred(&history, invite)? && self.objection(invite, node)?.is_none() {
+                barred.push(invite);
+            }
+        }
+        Ok(barred)
+    }
+
     /// The node that holds `invite`, unless depots have vouched for every key that has used it, and
     /// for that one first. Any node can put any time on a claim, and one that no depot has vouched for
     /// can change its name, so otherwise it may be a second key of the same thief.
@@ -372,10 +409,7 @@ impl Roster {
     ) -> Result<Option<(&'a Certificate, Option<Refusal>)>> {
         let mut judged = Vec::new();
         for certificate in &history.certificates {
-            judged.push((
-                certificate,
-                self.objection(certificate.claim.invite, certificate.claim.node)?,
-            ));
+            judged.push((certificate, self.objection_to(history, certificate)?));
         }
         Ok(judged.into_iter().max_by_key(|(certificate, objection)| {
             (

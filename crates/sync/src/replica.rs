@@ -54,7 +54,7 @@ use crate::staging::peer_heads::LatestHeads;
 use crate::staging::recovery::recover_inbox;
 use crate::staging::refusal::Refusal;
 use crate::staging::retained::Retention;
-use crate::staging::shortage::{Shortages, Unfitting};
+use crate::staging::shortage::{self, Shortages, Unfitting};
 use crate::staging::transfer::{Blocker, Transfer, TransferId, TransferState};
 use crate::staging::view::InboxView;
 
@@ -348,6 +348,7 @@ impl Replica {
         self.inbox.lock().tidy(now);
         self.retention.tidy(now);
         self.relays.lock().tidy(now);
+        self.shortages.review_kept(&self.inbox, &self.store, now);
         match self.next_work(&mut schedule, now) {
             Ok(next) => {
                 let (work, turn) = next?;
@@ -357,7 +358,7 @@ impl Replica {
             }
             Err(error) => {
                 let mut inbox = self.inbox.lock();
-                for id in inbox.transfers.select(|_| true) {
+                for id in inbox.transfers.select(|it| !it.may_be_only_copy) {
                     inbox.finish(id, TransferState::Failed(error.clone()));
                 }
                 drop(inbox);
@@ -365,6 +366,13 @@ impl Replica {
                 None
             }
         }
+    }
+
+    /// How soon [`Self::next_apply_task`] must be called again although nothing has happened.
+    pub fn apply_interval(&self) -> Option<Duration> {
+        let inbox = self.inbox.lock();
+        let waits_for_room = inbox.transfers.iter().any(|it| it.lacks_room);
+        waits_for_room.then_some(shortage::LOOK_INTERVAL)
     }
 
     fn next_work(
@@ -433,9 +441,13 @@ impl Replica {
             let mut relays = self.relays.lock();
             has_new_relays = relays.review((&view, &ready), authority, staging, now)?;
         }
+        let role = authority.role(&self.store.node());
         let mut inbox = self.inbox.lock();
         let blocked_changed = inbox.mark_blocked(&view, &ready.left_out);
         let is_any_held = inbox.transfers.iter().any(Transfer::is_held_back);
+        if is_any_held {
+            inbox.mark_only_copies(role);
+        }
         drop(inbox);
         // They stay in memory on a disk that takes no writes, and the next judgement tries again.
         if is_any_held && let Err(error) = self.inbox.save_held_batches(&self.store, staging) {
@@ -475,7 +487,7 @@ impl Replica {
 
         let small_rows = self.store.options().small_rows as u64;
         let scheduler = &mut schedule.scheduler;
-        let limits = (small_rows, authority.role(&self.store.node()).is_depot());
+        let limits = (small_rows, role.is_depot());
         let arrivals = Arrivals::new(&view.transfers, self.load(), now);
         let ready = (ready, &arrivals);
         let Some((group, turn)) = scheduler.choose(&judge, ready, &self.config, limits)? else {

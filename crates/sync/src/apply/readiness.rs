@@ -428,6 +428,9 @@ impl<'a> Judge<'a> {
         {
             return Ok(Some(Blocker::LateChange));
         }
+        if self.heeds_dependencies && transfer.lacks_room {
+            return Ok(Some(Blocker::Room));
+        }
         if self.heeds_dependencies && transfer.lacks_blobs() {
             return Ok(Some(Blocker::Blobs));
         }

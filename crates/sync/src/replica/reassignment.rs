@@ -66,8 +66,12 @@ impl Replica {
             return;
         }
         let is_under_way = !self.replaced_scopes(&self.store.snapshot()).is_empty();
-        gives_way.store(is_under_way, Ordering::Relaxed);
-        if is_under_way && !had_given_way {
+        if !is_under_way {
+            gives_way.store(false, Ordering::Relaxed);
+            self.shortages.set_aside();
+        } else if !had_given_way {
+            // What did not fit before the reassignment says nothing of the new scopes, so those get their try.
+            gives_way.store(self.shortages.has_fresh_failure(), Ordering::Relaxed);
             // A node that waits for room hands nothing over.
             self.shortages.forget();
             (self.wake)();

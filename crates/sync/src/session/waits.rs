@@ -97,6 +97,7 @@ fn of_transfer(transfer: &Transfer) -> Option<Wait> {
             | Blocker::Scope
             | Blocker::Earlier(_)
             | Blocker::LateChange
+            | Blocker::Room
             | Blocker::Loss(_)
             | Blocker::MendedLoss => Some(Wait::HeldBack),
         },

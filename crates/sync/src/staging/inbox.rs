@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use siding_store::{Batch, Dependency, DotSet, NodeId, ScopeSet, Store};
+use siding_store::{Batch, Dependency, DotSet, NodeId, NodeRole, ScopeSet, Store};
 
 use crate::error::{Error, Result};
 use crate::proto::manifest::Manifest;
@@ -500,6 +500,16 @@ impl Inbox {
         has_changed
     }
 
+    /// Notes which transfers may be the only copies of their commits, for a node of this role.
+    pub(crate) fn mark_only_copies(&mut self, role: NodeRole) {
+        let transfers = &self.transfers;
+        let is_news = |it: &Transfer| !it.may_be_only_copy && it.is_worth_room_of(role);
+        for id in transfers.select(|it| is_news(it) && transfers.has_held_work_in(it)) {
+            let transfer = self.transfers.get_mut(id).expect("it was just found");
+            transfer.may_be_only_copy = true;
+        }
+    }
+
     /// Makes `Applying` a group that was judged on a view, and hands out its payloads. `None` if
     /// one of them has changed since, so that it must be judged again.
     pub(crate) fn start_applying(
@@ -516,8 +526,8 @@ impl Inbox {
         let mut claimed = Vec::new();
         for judged in group {
             let transfer = self.transfers.get_mut(judged.id).expect("checked above");
-            transfer.is_piece_at_rest =
-                transfer.is_interrupted() && transfer.manifest.is_passed_on();
+            transfer.is_piece_at_rest = transfer.is_interrupted()
+                && (transfer.manifest.is_passed_on() || transfer.may_be_only_copy);
             transfer.set_state(TransferState::Applying);
             let payload = self.payloads.remove(&judged.id).expect("it is not lent");
             claimed.push((transfer.clone(), payload));
@@ -562,12 +572,13 @@ impl Inbox {
     }
 
     /// Discards the transfer `failed`, which the disk did not take, and all that `peer` has sent
-    /// since or left unfinished. Its earlier whole batches stay, since they may be held back. Says
-    /// how many bytes went.
+    /// since or left unfinished. Its earlier whole batches stay, since they may be held back, and so
+    /// does what may be the only copy. Says how many bytes went.
     pub(crate) fn discard_unfitting(&mut self, peer: NodeId, failed: Option<TransferId>) -> u64 {
         let is_in_vain = |transfer: &Transfer| {
             let is_later = failed.is_some_and(|first| first <= transfer.id);
-            is_waiting_of(peer, transfer) && (is_later || !transfer.has_last_frame)
+            let is_spared = transfer.may_be_only_copy && failed != Some(transfer.id);
+            is_waiting_of(peer, transfer) && (is_later || !transfer.has_last_frame) && !is_spared
         };
         let in_vain = self.transfers.iter().filter(|it| is_in_vain(it));
         let bytes = in_vain.map(Transfer::bytes_with_blobs).sum();

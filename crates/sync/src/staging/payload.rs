@@ -287,27 +287,32 @@ impl Payload {
         !self.is_taken
     }
 
-    /// All that has arrived, from the file if need be. If the merge `may_be_called_off`, a payload that can be read again stays intact.
+    /// All that has arrived, from the file if need be. With `stays_intact`, a payload that has a file can be taken again.
     pub(crate) fn take_rows(
         &mut self,
         store: &Store,
         manifest: &Manifest,
-        may_be_called_off: bool,
+        stays_intact: bool,
     ) -> Result<StagedRows> {
         assert_unlocked();
         assert!(self.is_intact());
-        self.is_taken = !(may_be_called_off && self.has_file() && self.live_sets.is_empty());
+        self.is_taken = !(stays_intact && self.has_file());
         let items = match self.items.take() {
             Some(items) => items,
             None => self.read_items(store, manifest)?,
         };
+        let (heads, live_sets) = if self.is_taken {
+            (
+                std::mem::take(&mut self.heads),
+                std::mem::take(&mut self.live_sets),
+            )
+        } else {
+            (self.heads.clone(), self.live_sets.clone())
+        };
         Ok(StagedRows {
             items,
-            heads: match self.is_taken {
-                true => std::mem::take(&mut self.heads),
-                false => self.heads.clone(),
-            },
-            live_sets: std::mem::take(&mut self.live_sets),
+            heads,
+            live_sets,
         })
     }
 

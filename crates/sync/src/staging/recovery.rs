@@ -38,6 +38,10 @@ pub(crate) fn recover_inbox(
         transfer.is_large = config.is_large(&transfer.manifest);
         transfer.is_from_depot = authority.role(&transfer.peer).is_depot();
         transfer.visitors_scopes = scopes_of_visitor(authority, store.node(), transfer.peer);
+        // It may have been held back in the last run, and be ready at once in this one.
+        transfer.may_be_only_copy = transfer.has_last_frame
+            && transfer.has_commits()
+            && transfer.is_worth_room_of(authority.role(&store.node()));
         payload.set_file(file);
         inbox.lock().restore(transfer, payload);
     }

@@ -2,7 +2,8 @@
 //!
 //! It throws the batch away, which leaves the room to its own commits, and opens a round in which
 //! it asks that peer to send nothing. The connection stays up, and the node goes on delivering.
-//! Other peers are not affected, since what they have to send may well fit.
+//! Other peers are not affected, since what they have to send may well fit. A batch that has been
+//! held back is kept instead, since its sender may be lost, and its merge is tried again.
 //!
 //! Nobody can tell how much room a batch will take until it has been merged. So the node remembers
 //! how much was too little, and asks again as soon as it has clearly more. It also asks again
@@ -19,7 +20,7 @@ use crate::staging::payload::Payload;
 use crate::staging::transfer::{Transfer, TransferId, TransferState};
 
 /// How often a node that waits for room looks at its disk.
-const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// Room has clearly grown once it is an eighth larger, and this much more.
 const GROWTH_BYTES: u64 = 64 << 10;
 /// Receiving and merging a batch is taken to need at most this many times the bytes that were
@@ -46,6 +47,8 @@ struct Shortage {
     blind_retries: u32,
     /// The room that there was when the peer was last asked again.
     room_at_retry: u64,
+    /// Whether its last failure has been [set aside](Shortages::set_aside).
+    is_set_aside: bool,
 }
 
 struct Wait {
@@ -59,6 +62,7 @@ struct Wait {
 impl Shortage {
     /// Takes in that a batch failed after `staged_bytes`, and that `room` is left without it.
     fn note_failure(&mut self, error: siding_store::Error, staged_bytes: u64, room: u64) {
+        self.is_set_aside = false;
         if self.wait.is_some() {
             return;
         }
@@ -127,6 +131,18 @@ impl Shortages {
         !self.0.lock().is_empty()
     }
 
+    /// Takes in that the failures so far say nothing of what the node is about to fetch.
+    pub(crate) fn set_aside(&self) {
+        for shortage in self.0.lock().values_mut() {
+            shortage.is_set_aside = true;
+        }
+    }
+
+    /// Whether a batch has failed since the last call of [`Self::set_aside`].
+    pub(crate) fn has_fresh_failure(&self) -> bool {
+        self.0.lock().values().any(|it| !it.is_set_aside)
+    }
+
     /// Lets every peer send again at once.
     pub(crate) fn forget(&self) {
         self.0.lock().clear();
@@ -153,18 +169,41 @@ impl Shortages {
         group: Vec<(Transfer, Payload)>,
         error: &siding_store::Error,
     ) {
-        let mut batches = Vec::new();
+        let (mut batches, mut kept) = (Vec::new(), Vec::new());
         for (transfer, _) in &group {
+            kept.extend(transfer.may_be_only_copy.then_some(transfer.id));
             batches.push(Unfitting {
                 peer: transfer.peer,
-                id: Some(transfer.id),
+                id: (!transfer.may_be_only_copy).then_some(transfer.id),
                 lost_bytes: transfer.bytes_with_blobs(),
             });
         }
         let mut shortages = self.0.lock();
-        let discard = |_| Some(TransferState::Discarded);
-        inbox.lock().stop_applying(group, discard);
+        let mut locked = inbox.lock();
+        for id in &kept {
+            let transfer = locked.transfers.get_mut(*id);
+            transfer.expect("nobody else may end it").lacks_room = true;
+        }
+        let outcome = |id| (!kept.contains(&id)).then_some(TransferState::Discarded);
+        locked.stop_applying(group, outcome);
+        drop(locked);
         note_unfitting(&mut shortages, inbox, store, &batches, error);
+    }
+
+    /// Has the merges of the kept transfers tried again, if it is time. Their senders may have no session that would look.
+    pub(crate) fn review_kept(&self, inbox: &SharedInbox, store: &Store, now: Instant) {
+        let waiting = inbox.lock().transfers.select(|it| it.lacks_room);
+        for id in waiting {
+            let peer = inbox.lock().transfers.get(id).map(|it| it.peer);
+            if !peer.is_some_and(|peer| self.has_room_for(&peer, store, now)) {
+                continue;
+            }
+            let mut inbox = inbox.lock();
+            if let Some(transfer) = inbox.transfers.get_mut(id) {
+                transfer.lacks_room = false;
+                inbox.mark_changed();
+            }
+        }
     }
 
     /// Whether `peer` may send batches.

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use siding_store::{
-    BlobId, CollectedRows, Dependency, Doubt, Head, Item, NodeId, ScopeId, ScopeSet, Seq,
+    BlobId, CollectedRows, Dependency, Doubt, Head, Item, NodeId, NodeRole, ScopeId, ScopeSet, Seq,
 };
 
 use crate::authority::Authority;
@@ -91,6 +91,8 @@ pub(crate) enum Blocker {
     Loss(ScopeId),
     /// Its sender had, and has since been mended. A new round fetches it again.
     MendedLoss,
+    /// The disk did not take its merge, and it may be the only copy.
+    Room,
 }
 
 /// A change of the schema or the membership, or a row's move, that a tablet took from a node whose
@@ -331,7 +333,11 @@ pub(crate) struct Transfer {
     pub was_called_off: bool,
     /// Why it was last left out, if that was for writes that its sender has lost. It may lack frames too.
     pub loss: Option<Blocker>,
-    /// Whether it was passed on, and no session had it when its last merge began. No new round would fetch it again.
+    /// Whether it has had [held work](Transfers::has_held_work_in), so that its sender may be lost. No fault of this node's ends it then.
+    pub may_be_only_copy: bool,
+    /// Whether it is such a one, and waits for room since its last merge.
+    pub lacks_room: bool,
+    /// Whether no session had it when its last merge began, and a new round might not fetch it again.
     pub is_piece_at_rest: bool,
     /// What kept it from being applied at the last attempt. An administrator may have accepted it since.
     pub late_change: Option<Arc<LateChange>>,
@@ -384,6 +390,8 @@ impl Transfer {
             is_stranded: false,
             was_called_off: false,
             loss: None,
+            may_be_only_copy: false,
+            lacks_room: false,
             is_piece_at_rest: false,
             late_change: None,
             is_resumable: manifest.snapshot_id.is_some(),
@@ -504,7 +512,16 @@ impl Transfer {
 
     /// Whether it is a batch of commits that is held back. Its sender may be lost by now, and this the only copy.
     pub(crate) fn is_held_work(&self) -> bool {
-        self.is_held_back() && (self.manifest.is_numbered() || self.manifest.is_passed_on())
+        self.is_held_back() && self.has_commits()
+    }
+
+    pub(crate) fn has_commits(&self) -> bool {
+        self.manifest.is_numbered() || self.manifest.is_passed_on()
+    }
+
+    /// Whether a node of this role must keep it at the cost of its room. A tablet leaves a depot's rows to the depots.
+    pub(crate) fn is_worth_room_of(&self, role: NodeRole) -> bool {
+        role.is_depot() || !self.is_from_depot
     }
 
     /// Whether it, and the batches that it must follow, have nothing outside `scopes`.
