@@ -1,7 +1,9 @@
 """Queries and views that must answer alike in two releases."""
 import subprocess
 
-from rig import answer, case, expected_failure
+import psycopg
+
+from rig import answer, case, connect, expected_failure
 from steps_client import url_of
 from steps_photos import POSTGRES
 
@@ -18,11 +20,41 @@ def view_across_the_upgrade(f, columns):
     f.expect((found := answer(new, "SELECT name FROM watched")) == [("new",)], f"restores: {found}; {done.stderr[-300:]}")
 
 
-@expected_failure
 @case("promise", "MEND-2")
 def previous_releases_view_of_all_columns_of_the_nodes_works_after_the_upgrade(f):
     """`siding.nodes` has gained `delivered_through`. It needs no binary but the previous release's, so it need not be run by hand."""
     view_across_the_upgrade(f, "*")
+
+
+def views_of_all_relations(f, previous):
+    depot = f.add("depot", previous=previous)
+    relations = depot.rows("SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace "
+                           "WHERE nspname IN ('pg_catalog', 'information_schema', 'siding') AND relkind IN ('r', 'v')")
+    names = [f"v{number}" for number, (schema, name) in enumerate(relations)
+             if not depot.state(f'CREATE VIEW v{number} AS SELECT * FROM {schema}."{name}"')]
+    f.require(len(names) > 130, f"set-up: only {len(names)} of {len(relations)} relations have views")
+
+    def columns(name):
+        with connect(depot.port) as conn:
+            try:
+                return [(it.name, it.type_code) for it in conn.execute(f"SELECT * FROM {name} LIMIT 0").description]
+            except psycopg.Error as error:
+                return str(error)
+    before = {name: columns(name) for name in names}
+    depot.upgrade()
+    for name in names:
+        f.expect((found := columns(name)) == before[name], f"same-answers: {relations[int(name[1:])]} had {before[name]}, and now has {found}")
+
+
+@case("promise", "MEND-2")
+def views_of_all_built_in_relations_outlast_the_upgrade(f):
+    """A column that is added to a built-in relation must be named in crates/query/src/bind/later_names.rs."""
+    views_of_all_relations(f, True)
+
+
+@case("promise", "MEND-2")
+def views_of_all_built_in_relations_outlast_the_upgrade_from_0_6_0(f):
+    views_of_all_relations(f, "0.6.0")
 
 
 @case("held")

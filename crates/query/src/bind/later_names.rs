@@ -11,11 +11,15 @@ use super::Binder;
 use crate::{Host, Parameters, VirtualRelation};
 
 /// The columns that relations of the schema `siding` have gained at their ends, newest first.
-const LATER_COLUMNS: [(&str, &str); 3] = [
+/// The case `views_of_all_built_in_relations_outlast_the_upgrade` fails if one is missing.
+const LATER_COLUMNS: [(&str, &str); 4] = [
+    ("nodes", "delivered_through"),
     ("nodes", "version"),
     ("nodes", "shares_name"),
     ("peers", "transport"),
 ];
+/// How many of those came with 0.4.0 or later.
+const COLUMNS_SINCE_LINKS: usize = LATER_COLUMNS.len() - 2;
 
 impl Binder<'_> {
     /// Stored SQL names a user's type with its schema, so a bare name there means the built-in one.
@@ -88,13 +92,18 @@ impl Binder<'_> {
             return *count;
         }
         let (mut best, mut fewest_missed) = (0, usize::MAX);
-        // The newest came with 0.4.0. If the store cannot be read, neither can the relation.
-        let predates_newest = self
+        // If the store cannot be read, neither can the relation.
+        let predates_links = self
             .host
             .transaction()
             .predates_links(view.oid)
             .unwrap_or(false);
-        for count in usize::from(predates_newest)..=LATER_COLUMNS.len() {
+        let fewest = if predates_links {
+            COLUMNS_SINCE_LINKS
+        } else {
+            0
+        };
+        for count in fewest..=LATER_COLUMNS.len() {
             let mut trial = Binder::new(self.host, self.parameters);
             trial.depth_of_dependencies = 1;
             trial.unknown_columns = take(&mut self.unknown_columns);
