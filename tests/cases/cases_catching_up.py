@@ -115,7 +115,7 @@ def put_tablet_back(f, is_elsewhere):
     if is_elsewhere:
         tablet.dir = tablet.dir.rename(f.dir / "elsewhere")
     tablet.cut()
-    f.expect(not until(tablet.start(wait=False).usable, 12), "caught-up: it answers without its own update")
+    f.expect(not until(tablet.start(wait=False).usable, 60), "caught-up: it answers without its own update")
     f.expect("copied" in str(tablet.refusal), f"explained: {tablet.refusal}")
     tablet.heal()
     f.require(until(tablet.usable, 60), f"catches-up: {tablet.refusal}")

@@ -3,7 +3,7 @@ import random
 
 from cases_lost_updates import ITEMS, clutter, tidied_until
 from cases_lost_updates import DEFECTS as BUSY_DEFECTS
-from rig import LAN, answer, by_hand, case, until
+from rig import LAN, answer, case, until
 from steps_backlogs import CRAWLING, URGENT
 from steps_expiry import PROMPT, collected, days_later
 from steps_strict import commit_unconfirmed
@@ -11,7 +11,6 @@ from steps_sync import DEFECTS, back_up, bulk, founder, listening, restore
 
 ENTRIES = """SELECT kind, row_data->>'note' FROM siding.conflicts
              UNION ALL SELECT 'lost update', row_data->>'note' FROM siding.lost_updates ORDER BY 2, 1"""
-SLOW = "it can take half a minute"
 OPEN = "INSERT INTO defects VALUES (1, 1, 'open')"
 CRACKED = "UPDATE defects SET note = 'cracked' WHERE id = 1"
 
@@ -119,13 +118,11 @@ def delete_an_urgent_value(f, is_restored):
     lists_nothing(f, depot)
 
 
-@by_hand(SLOW)
 @case("wrong", "SYNC-600")
 def restored_depot_lists_an_urgent_value_that_it_deleted(f):
     delete_an_urgent_value(f, is_restored=True)
 
 
-@by_hand(SLOW)
 @case("held", "SYNC-600")
 def depot_remembers_an_urgent_value_that_it_deleted(f):
     delete_an_urgent_value(f, is_restored=False)
@@ -155,13 +152,11 @@ def write_late_in_two_scopes(f, is_restored):
     f.expect([note for _, note in answer(depot, ENTRIES)] == ["first", "second"], f"listed: {answer(depot, ENTRIES)}")
 
 
-@by_hand(SLOW)
 @case("held", "LEFT-9")
 def late_writes_in_two_scopes_are_listed_alike(f):
     write_late_in_two_scopes(f, is_restored=False)
 
 
-@by_hand(SLOW)
 @case("held", "LEFT-9")
 def late_writes_in_two_scopes_are_listed_alike_after_a_restore(f):
     write_late_in_two_scopes(f, is_restored=True)
@@ -205,13 +200,11 @@ def deliver_a_parcel_a_month_late(f, has_moved):
     lists_nothing(f, depot)
 
 
-@by_hand(SLOW)
 @case("wrong", "PROM-310")
 def late_parcel_lists_a_replaced_value_of_a_moved_row(f):
     deliver_a_parcel_a_month_late(f, has_moved=True)
 
 
-@by_hand(SLOW)
 @case("held", "PROM-310")
 def late_parcel_lists_nothing_of_a_row_that_never_moved(f):
     deliver_a_parcel_a_month_late(f, has_moved=False)

@@ -2,7 +2,7 @@
 import time
 
 from cases_collection import BACKLOG, CRAWLING, SCHEMA
-from rig import answer, by_hand, case, until
+from rig import answer, case, until
 
 VISITS = 16
 
@@ -33,20 +33,17 @@ def collect_after_a_revocation(f, restarts, priority="urgent"):
     f.expect(not kept, f"collected: {kept} after {VISITS} visits")
 
 
-@by_hand("it takes up to a minute")
 @case("promise", "CORE-10")
 def restarted_depot_collects_once_a_tablet_with_urgent_work_is_revoked(f):
     """The depot restarts after each visit of the remaining tablet."""
     collect_after_a_revocation(f, restarts=True)
 
 
-@by_hand("it takes up to a minute")
 @case("held", "CORE-10")
 def control_running_depot_collects_once_a_tablet_with_urgent_work_is_revoked(f):
     collect_after_a_revocation(f, restarts=False)
 
 
-@by_hand("it takes up to a minute")
 @case("held", "CORE-10")
 def control_restarted_depot_collects_once_a_tablet_with_ordinary_work_is_revoked(f):
     collect_after_a_revocation(f, restarts=True, priority="normal")

@@ -381,6 +381,8 @@ def lost_move_takes_two_tablets_updates_and_children(f):
     f.require(until(lambda: depot.rows("SELECT 1 FROM siding.peers WHERE held_back"), 60), f"waits: {errors(depot)}")
     depot.rows("SELECT siding.release('one')")
     f.expect(until(lambda: depot.one("SELECT count(*) FROM parts JOIN defects ON defect = defects.id") == 2, 30), "kept: the inserts are gone")
+    # The release returns before its merge, and the restored depot shows the closed rows meanwhile.
+    f.require(until(lambda: not depot.rows("SELECT FROM siding.rules WHERE rule = 'closed_rows'"), 30), "released: the rows stay closed")
     depot.rows("DELETE FROM defects WHERE id = 4")
     other.start()
     f.expect(until(lambda: depot.one("SELECT note FROM defects WHERE id = 1") == "closed", 30), "kept: the update is gone")

@@ -6,7 +6,7 @@ from cases_delivery import add_hub
 from cases_releases import ENABLE_ALL
 from cases_safety import becomes_safe
 from cases_sync_urgent import BACKLOG, CRAWLING, URGENT
-from rig import LAN, Profile, answer, case, connect, errors, until
+from rig import LAN, Profile, also_beside, answer, case, connect, errors, until
 from steps_photos import ATTACH, SCOPE, TABLE, delivered, digest, go_offline, read, take
 from steps_region import head_office, regional, tablet_of
 from steps_store import log
@@ -51,11 +51,13 @@ def relays(f, upgraded):
     end_alike(f)
 
 
+@also_beside("0.6.0")
 @case("held")
 def todays_depot_relays_between_releases(f):
     relays(f, ["depot"])
 
 
+@also_beside("0.6.0")
 @case("held")
 def previous_depot_relays_between_releases(f):
     relays(f, [])
@@ -87,11 +89,13 @@ def held_batch(f, upgraded):
     end_alike(f)
 
 
+@also_beside("0.6.0")
 @case("held")
 def todays_depot_holds_back_a_previous_batch(f):
     held_batch(f, ["depot", "writer"])
 
 
+@also_beside("0.6.0")
 @case("held")
 def previous_depot_holds_back_todays_batch_and_is_upgraded(f):
     held_batch(f, ["second", "mate"])
@@ -114,11 +118,13 @@ def urgent_work(f, upgraded):
         end_alike(f)
 
 
+@also_beside("0.6.0")
 @case("held")
 def urgent_work_crosses_to_and_from_a_previous_tablet(f):
     urgent_work(f, "depot")
 
 
+@also_beside("0.6.0")
 @case("held")
 def urgent_work_crosses_to_and_from_a_previous_depot(f):
     urgent_work(f, "tablet")
@@ -144,11 +150,13 @@ def attachments(f, upgraded):
     end_alike(f)
 
 
+@also_beside("0.6.0")
 @case("held")
 def attachments_cross_from_a_previous_tablet_to_todays_office(f):
     attachments(f, ["office", "mate"])
 
 
+@also_beside("0.6.0")
 @case("held")
 def attachments_cross_from_todays_tablet_to_a_previous_office(f):
     attachments(f, ["north", "far"])
@@ -185,26 +193,31 @@ def resumed_transfer(f, way, upgraded):
     end_alike(f)
 
 
+@also_beside("0.6.0")
 @case("held")
 def upload_to_todays_depot_is_resumed(f):
     resumed_transfer(f, "up", "depot")
 
 
+@also_beside("0.6.0")
 @case("held")
 def upload_to_a_previous_depot_is_resumed(f):
     resumed_transfer(f, "up", "tablet")
 
 
+@also_beside("0.6.0")
 @case("held")
 def download_from_todays_depot_is_resumed(f):
     resumed_transfer(f, "down", "depot")
 
 
+@also_beside("0.6.0")
 @case("held")
 def download_from_a_previous_depot_is_resumed(f):
     resumed_transfer(f, "down", "tablet")
 
 
+@also_beside("0.6.0")
 @case("held")
 def nodes_join_through_the_other_release(f):
     """Depots and tablets of each release are invited and copied by the other, and one starts from a previous seed."""
@@ -245,24 +258,26 @@ def strict_commits(f, upgraded):
     end_alike(f)
 
 
+@also_beside("0.6.0")
 @case("held")
 def todays_strict_node_commits_on_a_previous_depot(f):
     strict_commits(f, "strict")
 
 
+@also_beside("0.6.0")
 @case("held")
 def previous_strict_node_commits_on_todays_depot(f):
     strict_commits(f, "depot")
 
 
-def contend(node, rng, keys, deleted):
+def contend(node, rng, keys, deleted, may_delete):
     """Inserts some rows, and updates, moves and deletes a few that other nodes change too. Returns the new rows' number."""
     regions = node.scopes or (1, 2)
     batch = [next(keys) for _ in range(rng.choice([1, 10, 3000]))]
     with connect(node.port) as conn:
         conn.execute("INSERT INTO photos (id, region) SELECT unnest(%s::int[]), %s", [batch, rng.choice(regions)])
         for _ in range(10):
-            change = rng.choice([f"note = '{rng.random()}'"] * 3 + ["total = total + 1", f"region = {rng.choice(regions)}", None])
+            change = rng.choice([f"note = '{rng.random()}'"] * 3 + ["total = total + 1", f"region = {rng.choice(regions)}"] + [None] * may_delete)
             key = rng.randrange(60)
             if change:
                 conn.execute(f"UPDATE defects SET {change} WHERE id = {key}")
@@ -271,10 +286,10 @@ def contend(node, rng, keys, deleted):
     return len(batch)
 
 
-def upgrade_under_load(f, enables_features):
+def upgrade_under_load(f, enables_features, may_delete=True):
     """Nodes contend for rows, go offline and are killed, while they are upgraded in any order."""
     rng, keys, photos, deleted, rows = random.Random(f.opts.seed), iter(range(10**9)), [], set(), 0
-    f.adds_previous = True
+    f.adds_previous = "0.6.0" if enables_features else True
     office = head_office(f, *SCHEMA, "SELECT siding.set_priority('photos', 'urgent', 'id % 5 = 0')",
                          "ALTER TABLE defects ADD total int NOT NULL DEFAULT 0", "SELECT siding.set_merge('defects', 'total', 'sum')",
                          "INSERT INTO defects SELECT i, 1 + i % 2, '' FROM generate_series(0, 59) i", flags=["--collect-every-ms", "200"])
@@ -293,7 +308,7 @@ def upgrade_under_load(f, enables_features):
                 node.cut()
             photos.append(next(keys))
             take(node, photos[-1:])
-            rows += contend(node, rng, keys, deleted) + 1
+            rows += contend(node, rng, keys, deleted, may_delete) + 1
         time.sleep(rng.uniform(0, 1))
         if rng.random() < 0.5:
             step.kill()
@@ -305,7 +320,7 @@ def upgrade_under_load(f, enables_features):
             node.heal(LAN)
         if not has_too_old or step is order[-1]:
             # Rows are collected without the nodes that are too old. If two such nodes have a late update of one, that takes a repair in any release.
-            end_alike(f, may_repair=has_too_old)
+            end_alike(f, may_repair=has_too_old and may_delete)
     comes_to(f, "kept", office, "SELECT count(*) FROM photos", [(str(rows),)])
     comes_to(f, "deleted", office, "SELECT id FROM defects ORDER BY id", [(str(key),) for key in range(60) if key not in deleted])
     f.agree(f.nodes, ["SELECT * FROM defects WHERE region = 1 ORDER BY id"])
@@ -313,6 +328,7 @@ def upgrade_under_load(f, enables_features):
         f.expect(until(lambda key=key: read(office, key) == digest(key), PATIENCE), f"photograph: {key} is {read(office, key)}")
 
 
+@also_beside("0.6.0")
 @case("held")
 def releases_agree_after_each_upgrade_under_load(f):
     upgrade_under_load(f, enables_features=False)
@@ -322,3 +338,9 @@ def releases_agree_after_each_upgrade_under_load(f):
 def features_come_in_the_middle_of_an_upgrade_under_load(f):
     """Nothing is lost of what the nodes write while they are too old."""
     upgrade_under_load(f, enables_features=True)
+
+
+@case("held")
+def features_come_in_the_middle_of_an_upgrade_with_no_repair(f):
+    """The same with no deletes, so no row is collected, and nothing excuses a repair."""
+    upgrade_under_load(f, enables_features=True, may_delete=False)

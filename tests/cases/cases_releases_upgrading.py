@@ -2,7 +2,7 @@
 import time
 
 from cases_releases import ENABLE_ALL, PATIENCE, comes_to, siding
-from rig import answer, case, errors, until
+from rig import also_beside, answer, case, errors, until
 from steps_region import JOBS, calls, head_office, is_placed, regional
 from steps_store import log, preloaded
 
@@ -46,11 +46,13 @@ def slow_upgrade(f, arrange):
     f.expect("UDP only" not in log(north), "ports: the announcement has kept one")
 
 
+@also_beside("0.6.0")
 @case("held")
 def upgrading_depot_that_nobody_calls_keeps_its_scopes(f):
     slow_upgrade(f, lambda office, north: None)
 
 
+@also_beside("0.6.0")
 @case("held")
 def upgrading_depot_that_is_only_called_keeps_its_scopes(f):
     def turn_round(office, north):
@@ -78,6 +80,7 @@ def two_full_depots(f):
     return old, new
 
 
+@also_beside("0.6.0")
 @case("stuck")
 def feature_takes_the_schema_from_an_owner_that_is_too_old(f):
     """The old depot can change it no more, and its attempts hold nobody up. Once upgraded, it borrows it as any other."""
@@ -92,6 +95,7 @@ def feature_takes_the_schema_from_an_owner_that_is_too_old(f):
     comes_to(f, new, "SELECT first, second, third FROM jobs", [])
 
 
+@also_beside("0.6.0")
 @case("stuck")
 def schema_is_not_lent_to_a_depot_that_is_too_old(f):
     old, new = two_full_depots(f)
@@ -102,6 +106,7 @@ def schema_is_not_lent_to_a_depot_that_is_too_old(f):
     f.expect((state := new.state("ALTER TABLE jobs ADD first int")) is None, f"not lent: {state}")
 
 
+@also_beside("0.6.0")
 @case("held")
 def feature_takes_the_schema_from_a_too_old_owner_that_is_away(f):
     old, new = two_full_depots(f)

@@ -666,7 +666,6 @@ def mending_from_a_depot_that_stays_behind_lists_a_false_loss(f):
     mend_from_a_depot_that_is_behind(f, "founder", 20)
 
 
-@by_hand("it takes over a minute")
 @case("held", "STORE-63")
 def rows_that_no_peer_in_reach_has_are_listed_until_they_are_back(f):
     """The founder stays away for longer than a tablet waits, and so cannot be told from one that is gone."""

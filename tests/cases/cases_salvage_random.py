@@ -2,7 +2,7 @@
 import random
 import time
 
-from rig import answer, by_hand, case, listed, until
+from rig import also_beside, answer, case, listed, until
 from steps_store import READINGS, flip, insert, salvage
 from steps_sync import listening
 
@@ -85,13 +85,12 @@ def salvage_after_collections(f, has_previous):
     f.expect(until(lambda: author.one("SELECT siding.is_safe()"), 20), "safe: the author's rows never are")
 
 
-@by_hand("it takes a minute")
 @case("held")
 def salvage_after_collections_loses_and_revives_nothing(f):
     salvage_after_collections(f, has_previous=False)
 
 
-@by_hand("it takes a minute")
+@also_beside("0.6.0")
 @case("held")
 def salvage_after_collections_loses_and_revives_nothing_beside_the_previous_release(f):
     salvage_after_collections(f, has_previous=True)

@@ -1,6 +1,6 @@
 """A claim of late writes is understood between this release and the one before it."""
 from cases_schema_claims_twins import TABLE, TWINS, expect_alike, move_and_restore, on_both
-from rig import case
+from rig import also_beside, case
 from steps_sync import back_up, comes_to
 
 
@@ -25,11 +25,13 @@ def claim_across_releases(f, old):
     expect_alike(f, depot)
 
 
+@also_beside("0.6.0")
 @case("held", "LIMIT-12")
 def previous_releases_depot_forwards_a_claim(f):
     claim_across_releases(f, "depot")
 
 
+@also_beside("0.6.0")
 @case("held", "LIMIT-12")
 def previous_releases_claim_is_forwarded(f):
     claim_across_releases(f, "tablet")

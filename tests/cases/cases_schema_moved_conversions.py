@@ -1,7 +1,7 @@
 """A row that moves keeps the values which a change of type has converted."""
 
-from cases_upgrades_rolling import NEEDS_BINARY, old_release
-from rig import by_hand, case, listed
+from cases_upgrades_rolling import old_release
+from rig import begins_on, case, listed
 from steps_privacy import SHARED, files_with
 from steps_strict import restart
 from steps_sync import DEFECTS, comes_to, founder
@@ -63,7 +63,7 @@ def row_moves_without_what_a_cast_has_rounded_off_a_sum(f):
     move_a_masked_number(f, SUM, using="total::int")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("hole", "CORE-40")
 def row_moves_without_the_original_of_a_sum_that_an_earlier_release_masked(f):
     new, f.opts.bin = f.opts.bin, old_release()[1]

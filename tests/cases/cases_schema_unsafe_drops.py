@@ -2,7 +2,7 @@
 import hashlib
 import random
 
-from rig import answer, case, expected_failure, listed, until
+from rig import also_beside, answer, case, expected_failure, listed, until
 from steps_merges import absences, resume
 from steps_photos import ATTACH, FORGETFUL, SCOPE, TABLE, delivered, digest, files, take
 from steps_schema import kept
@@ -156,6 +156,7 @@ def random_drops_backups_and_restores_lose_no_value(f):
     f.expect(not (gone := [it for it in values if it not in shown]), f"visible-listed-or-kept: {gone} of {len(values)} are gone")
 
 
+@also_beside("0.6.0")
 @case("loss", "DROP-1")
 def nodes_of_the_previous_release_carry_the_copies_and_the_originals(f):
     f.adds_previous = True

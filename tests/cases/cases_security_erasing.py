@@ -1,7 +1,7 @@
 """What is left of a deleted value in a node's files."""
 import time
 
-from rig import by_hand, case, skewed
+from rig import case, skewed
 from steps_store import READINGS
 from steps_visits import VISITS, load
 
@@ -33,7 +33,6 @@ def erases(f):
     return depot, tablet
 
 
-@by_hand("it waits for a minute")
 @case("hole", "PEER-2")
 def deleted_value_stays_in_the_files(f):
     """There is no history, the tombstone has gone, and 400 days have passed."""
@@ -42,7 +41,6 @@ def deleted_value_stays_in_the_files(f):
     f.expect(not (found := files_with_secret(tablet)), f"erased: it is in {found}")
 
 
-@by_hand("it waits for a minute")
 @case("held")
 def deleted_value_does_not_reach_a_new_tablet(f):
     depot, _ = erases(f)

@@ -221,7 +221,6 @@ def harm_segments(rng, node):
     return f"{kind}: {one.name} of {len(files)}"
 
 
-@by_hand("it takes a minute")
 @case("held")
 def damaged_layers_give_no_wrong_answer_and_lose_nothing_unlisted(f):
     """Each round leaves layers of updates and deletes on a tablet. If the depot has them all, the tablet must come back exact."""

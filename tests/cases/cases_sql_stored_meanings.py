@@ -1,8 +1,8 @@
 """Stored SQL means the same after an upgrade or a restore, and follows a function's new defaults."""
 import subprocess
 
-from cases_upgrades_names import NEEDS_BINARY, same_after_the_upgrade
-from rig import answer, by_hand, case
+from cases_upgrades_names import same_after_the_upgrade
+from rig import answer, begins_on, case
 from steps_client import url_of
 from steps_photos import POSTGRES
 from steps_queries import same_as_postgresql
@@ -15,13 +15,13 @@ def upsert_by_prefix(f, collation):
                            ["INSERT INTO sites VALUES ('York') ON CONFLICT ((name::char(3))) DO NOTHING"])
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("stuck", "CORE-142")
 def upsert_finds_the_index_of_a_collated_cast_after_an_upgrade(f):
     upsert_by_prefix(f, "en-x-icu")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("held", "CORE-142")
 def upsert_finds_the_index_of_a_plain_cast_after_an_upgrade(f):
     upsert_by_prefix(f, "C")

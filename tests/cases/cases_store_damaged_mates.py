@@ -1,11 +1,10 @@
 """Two damaged tablets that have only each other."""
 from cases_store_damage import spoil_rows_and_list
-from rig import by_hand, case, expected_failure, until
+from rig import case, expected_failure, until
 from steps_store import READINGS, insert
 from steps_sync import founder, listening
 
 
-@by_hand("it waits for half a minute")
 @expected_failure
 @case("stuck", "STORE-13")
 def two_damaged_tablets_wait_for_a_depot(f):

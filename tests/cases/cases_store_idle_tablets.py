@@ -6,7 +6,7 @@ from pathlib import Path
 
 import power
 import psycopg
-from rig import by_hand, case, connect
+from rig import case, connect
 from steps_store import READINGS, insert, log, segments, small_disk
 
 ROWS, IDLE = 200_000, 3.5
@@ -74,7 +74,6 @@ def deliver(f, depot, tablet, crew):
     f.expect("damaged" not in log(tablet) and "repair" not in log(tablet), "sound: the tablet has found damage, or was repaired")
 
 
-@by_hand("it takes over a minute")
 @case("held")
 def idle_tablet_keeps_its_rows_whatever_meets_its_folding(f):
     depot, tablet, crew = fleet_with_readings(f)
@@ -119,7 +118,6 @@ def idle_tablet_keeps_its_rows_whatever_meets_its_folding(f):
     deliver(f, depot, tablet, crew)
 
 
-@by_hand("it takes half a minute")
 @case("held")
 def idle_tablet_comes_to_rest_and_leaves_room_for_commits_on_a_nearly_full_disk(f):
     depot, tablet, crew = fleet_with_readings(f)

@@ -125,7 +125,7 @@ def at_every_step(f: Rig, harm: str) -> None:
 
 @case("held")
 def merge_and_rewrite_come_to_harm_at_some_steps(f: Rig) -> None:
-    merge_and_rewrite(f, *stopped_pair(f), zip([9, 17, 30], ["kill", "once", "full"], strict=True), lambda: None)
+    merge_and_rewrite(f, *stopped_pair(f), zip(range(3, 60, 9), itertools.cycle(["kill", "full", "once"])), lambda: None)
 
 
 @by_hand("it takes minutes")

@@ -1,6 +1,6 @@
 """Held work that has reached its carrier one commit at a time."""
 from cases_sync_carried_work import mate_holds_work, mate_returns, staged_bytes
-from rig import Profile, by_hand, case, until
+from rig import Profile, case, until
 from steps_holds import ALL
 from steps_sync import DEFECTS, bulk, comes_to, founder
 
@@ -19,14 +19,12 @@ def own_commit_follows_held_commits(f, commits):
     comes_to(f, "passes", depot, ALL, [("3", "own")], 15)
 
 
-@by_hand("it takes a minute")
 @case("stuck", "CORE-305")
 def own_commit_waits_behind_many_batches_that_are_passed_on(f):
     """Twenty held batches of 50 kB are each too small to be cut, so all go at once, at 250 kbit/s. An unrelated commit must pass them."""
     own_commit_follows_held_commits(f, 20)
 
 
-@by_hand("it takes over 20 s")
 @case("held")
 def control_own_commit_passes_as_much_in_one_batch(f):
     own_commit_follows_held_commits(f, 1)

@@ -2,7 +2,7 @@
 from contextlib import suppress
 
 from cases_sync_held_work import lose_a_tablet_whose_work_is_held
-from rig import Profile, by_hand, case, errors, expected_failure, skewed, until
+from rig import Profile, case, errors, expected_failure, skewed, until
 from steps_holds import ALL, asks_for_a_release, reaches
 from steps_sync import DEFECTS, TWO_DEFECTS, bulk, comes_to, founder, leave, listening
 
@@ -45,7 +45,6 @@ def own_commit_follows_held_work(f, rows):
     comes_to(f, "passes", depot, ALL, [("3", "own")], 6)
 
 
-@by_hand("it takes over 20 s")
 @case("stuck", "CORE-254")
 def own_commit_waits_behind_a_batch_that_is_passed_on(f):
     """The mate uploads 3 MB that the depot can only hold back, at 250 kbit/s. Its unrelated commit must not wait those two minutes."""
@@ -68,14 +67,12 @@ def own_commit_after_carried_work(f, quota_mb):
     return depot
 
 
-@by_hand("it takes over 20 s")
 @expected_failure
 @case("stuck", "CORE-254")
 def carried_work_uses_up_its_carriers_quota(f):
     comes_to(f, "passes", own_commit_after_carried_work(f, 1), ALL, [("3", "own")], 20)
 
 
-@by_hand("it takes over 20 s")
 @case("held", "CORE-254")
 def own_commit_follows_carried_work_that_fits_the_quota(f):
     comes_to(f, "passes", own_commit_after_carried_work(f, 4096), ALL, [("3", "own")], 20)
@@ -102,7 +99,6 @@ def link_lasts_for_half_of_the_batch(f, breaks):
     comes_to(f, f"resumes: {proxy.bytes} bytes were sent for {2 * half}", depot, "SELECT count(*) FROM defects", [("100001",)], 10)
 
 
-@by_hand("it takes 40 s")
 @case("stuck", "CORE-255")
 def batch_that_is_passed_on_starts_again_after_each_break(f):
     """Only passing on can deliver a batch of a lost scope. Four connections that each carry half of it must be enough."""
@@ -127,7 +123,6 @@ def release_comes_later(f, days):
     return depot
 
 
-@by_hand("it takes over 20 s")
 @case("loss", "CORE-256")
 def depot_discards_held_work_when_its_carriers_rights_lapse(f):
     """The mate gave its copy up on the depot's word, 31 days ago. The author has lost no right."""

@@ -1,5 +1,5 @@
 """A tablet has lost a scope in which it worked offline. A node fails when the hand-over is part of the way through."""
-from rig import LAN, Profile, answer, by_hand, case, errors, until
+from rig import LAN, Profile, also_beside, answer, by_hand, case, errors, until
 from steps_photos import ATTACH, SCOPE, TABLE, digest, read, take
 from steps_sync import back_up, comes_to, restore
 
@@ -47,6 +47,7 @@ def hand_over_begins_again_at_a_restored_depot(f):
     interrupted(f, lambda depot, tablet: kill_and_restore(f, depot, tablet))
 
 
+@also_beside("0.6.0")
 @by_hand("the first case here is enough for CI")
 @case("held")
 def hand_over_begins_again_at_a_restored_depot_of_the_previous_release(f):

@@ -6,7 +6,7 @@ import time
 
 import psycopg
 from link import FIELD, WAN
-from rig import answer, by_hand, case, connect, errors, now, until
+from rig import answer, case, connect, errors, now, until
 from steps_sync import founder, regional_depot
 
 PAIRS = 300
@@ -94,14 +94,12 @@ def rows_move_under_load(f, has_office):
            f"{spread(waits)}. Of {len(reads)} queries on depots, {len(slow)} took over 15 ms: {spread(slow)}.")
 
 
-@by_hand("it takes a minute")
 @case("wrong", "SYNC-19")
 def rows_move_under_load_at_a_full_depot(f):
     """All tablets call one full depot."""
     rows_move_under_load(f, has_office=True)
 
 
-@by_hand("it takes a minute")
 @case("wrong", "SYNC-19")
 def rows_move_under_load_without_the_head_office(f):
     """Each tablet calls one of three regional depots."""

@@ -7,7 +7,7 @@ import random
 import time
 
 from link import FIELD, LAN, WAN
-from rig import answer, by_hand, case, connect
+from rig import also_beside, answer, by_hand, case, connect
 from steps_store import log
 
 ROUNDS = int(os.environ.get("ODD_ROUNDS", 3))
@@ -180,6 +180,7 @@ def odd_rows_are_the_same_after_merges_and_first_copies(f):
     cross_odd_rows(f, has_previous=False)
 
 
+@also_beside("0.6.0")
 @by_hand("it takes minutes")
 @case("held")
 def odd_rows_are_the_same_beside_the_previous_release(f):

@@ -6,7 +6,7 @@ import time
 from collections import defaultdict
 
 import psycopg
-from rig import LAN, Profile, answer, by_hand, case, connect, errors, now, until
+from rig import LAN, Profile, answer, case, connect, errors, now, until
 from steps_ageing import Calendar
 from steps_photos import jpeg
 from steps_sync import back_up, restore
@@ -198,31 +198,26 @@ def crew_returns(f, has_hotspot=False, is_mixed=False, moves=False, ages=False, 
     crew.verify()
 
 
-@by_hand("it takes a minute or two")
 @case("held")
 def crew_returns_to_a_failing_depot(f):
     crew_returns(f)
 
 
-@by_hand("it takes a minute or two")
 @case("held")
 def crew_with_a_hotspot_returns_to_a_failing_depot_while_rows_move(f):
     crew_returns(f, has_hotspot=True, moves=True)
 
 
-@by_hand("it takes a minute or two")
 @case("held")
 def crew_of_two_releases_returns_to_a_failing_depot(f):
     crew_returns(f, has_hotspot=f.opts.seed % 2 == 0, is_mixed=True, moves=f.opts.seed % 3 == 0)
 
 
-@by_hand("it takes a minute or two")
 @case("held")
 def crew_returns_to_a_failing_depot_while_rows_age(f):
     crew_returns(f, has_hotspot=f.opts.seed % 2 == 0, ages=True)
 
 
-@by_hand("it takes a minute or two")
 @case("held")
 def crew_returns_while_a_depot_and_a_tablet_fail_and_another_loses_a_scope(f):
     crew_returns(f, has_hotspot=f.opts.seed % 2 == 0, moves=True, harms_tablets=True)

@@ -1,7 +1,7 @@
-"""The archive of lost updates lists the same entries after an upgrade. OLD_BINARY must be 0.4.0's."""
+"""The archive of lost updates lists the same entries after an upgrade."""
 from cases_lost_updates import LOST_IDS, archived_entry_outlasts_the_write_that_replaced_it, restored_depot_archives_entries_that_had_been_ended
-from cases_upgrades_rolling import NEEDS_BINARY, old_release
-from rig import answer, by_hand, case
+from cases_upgrades_rolling import old_release
+from rig import answer, begins_on, case
 from steps_sync import comes_to
 
 
@@ -21,13 +21,13 @@ def same_entries_after_the_upgrade(f, steps):
         comes_to(f, "same-entries", node, LOST_IDS, before, 10)
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("wrong", "TOOLS-5")
 def dismissed_entries_come_back_with_the_upgrade(f):
     same_entries_after_the_upgrade(f, restored_depot_archives_entries_that_had_been_ended)
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("held")
 def archived_entries_outlast_the_upgrade(f):
     same_entries_after_the_upgrade(f, archived_entry_outlasts_the_write_that_replaced_it)

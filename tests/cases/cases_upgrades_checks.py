@@ -1,6 +1,6 @@
-"""What siding.check() says of a sound folder of 0.4.0. OLD_BINARY must be 0.4.0's."""
-from cases_upgrades_rolling import NEEDS_BINARY, old_release
-from rig import by_hand, case
+"""What siding.check() says of a sound folder of 0.4.0."""
+from cases_upgrades_rolling import old_release
+from rig import begins_on, case
 from steps_strict import restart
 from steps_sync import DEFECTS, comes_to
 
@@ -16,13 +16,13 @@ def check_after_the_upgrade(f, mode):
     comes_to(f, "sound", depot, "SELECT problem FROM siding.check()", [], 10)
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("wrong", "TOOLS-210")
 def check_misses_an_index_entry_of_a_stranded_row_after_an_upgrade(f):
     check_after_the_upgrade(f, "local")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("held")
 def check_finds_nothing_in_replicated_rows_after_an_upgrade(f):
     check_after_the_upgrade(f, "both")

@@ -2,11 +2,11 @@
 from cases_dumps_restoring import restore
 from cases_sql_collated_parameters import CASELESS
 from cases_upgrades_names import old_depot
-from rig import answer, by_hand, case
+from rig import answer, begins_on, case
 from steps_client import url_of
 
 
-@by_hand("it needs 0.4.0's binary as OLD_BINARY")
+@begins_on("0.4.0")
 @case("promise", "DUMP-2")
 def dump_restores_an_old_check_that_passes_collated_text_to_a_function(f):
     depot = old_depot(f)
@@ -19,7 +19,7 @@ def dump_restores_an_old_check_that_passes_collated_text_to_a_function(f):
     f.expect(answer(new, "TABLE logins") == [("ANN",)], f"restores: {errors}")
 
 
-@by_hand("it needs 0.4.0's binary as OLD_BINARY")
+@begins_on("0.4.0")
 @case("promise", "DUMP-2")
 def dump_restores_an_old_index_and_column_that_pass_collated_text_to_a_function(f):
     depot = old_depot(f)

@@ -4,9 +4,9 @@ import random
 import shutil
 
 import steps_upgrades
-from cases_upgrades_rolling import NEEDS_BINARY, old_release
+from cases_upgrades_rolling import old_release
 from cases_upgrades_saved import RELEASES, YEAR, Saved, save
-from rig import LAN, Skip, answer, by_hand, case, fleet, skewed
+from rig import LAN, Skip, answer, begins_on, by_hand, case, fleet, skewed
 from steps_sync import comes_to
 from steps_upgrades import settle, summary
 
@@ -172,7 +172,7 @@ def odd_fleet_of_0_1_0(f):
     check(f, "0.1.0", RELEASES / "0.1.0-odd.tar.xz")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.1.0")
 @case("held")
 def another_odd_fleet(f):
     """The same for a fleet that an earlier release builds now, by --seed. It is kept if SAVE_TO names a file."""

@@ -38,6 +38,14 @@ FEATURES = [
     "INSERT INTO speed_limits VALUES ('York', 60)", "INSERT INTO salaries VALUES ('Ann', 41000)",
     """INSERT INTO possessions VALUES ('York', '[1,5)', '{"night": true}', to_tsvector('english', 'grinding rails'))""",
 ]
+# What a fleet of 0.7.0 or later has too. The patrols are in two periods.
+LATER_FEATURES = [
+    "CREATE TABLE patrols (id int PRIMARY KEY, region int NOT NULL, at timestamptz NOT NULL, is_open bool, who text)",
+    "SELECT siding.set_scope_column('patrols', 'region')", "SELECT siding.set_retention('patrols', interval '90 days', 'at', unless => 'is_open')",
+    "INSERT INTO patrols VALUES (1, 1, now() - interval '60 days', true, 'inspector'), (2, 1, now(), false, 'foreman'), (3, 1, now(), false, 'inspector')",
+    "CREATE USER inspector PASSWORD 'inspector'", "SECURITY LABEL FOR siding ON ROLE inspector IS 'on tablets'", "GRANT SELECT ON patrols TO inspector",
+    "ALTER TABLE patrols ENABLE ROW LEVEL SECURITY", "CREATE POLICY own ON patrols USING (who = current_user)",
+]
 QUERIES = [f"SELECT * FROM {table}" for table in "stock verdicts settings speed_limits salaries sessions alarms possessions".split()] + [
     "SELECT count(*), sum(mm) FROM week",
     """SELECT joined(line) FROM possessions WHERE line = 'YORK' AND tags @> '{"night": true}' AND words @@ to_tsquery('english', 'rail')""",
@@ -72,9 +80,11 @@ def build(f):
     nodes = lay_out(f)
     head, north, crashed, late = (nodes[name] for name in ("head", "north", "crashed", "late"))
     head.start().run(SCHEMA + ROWS + FEATURES)
+    has_roles = answer(head, "SELECT is_enabled FROM siding.features WHERE name = 'roles'") == [("t",)]
+    head.run(LATER_FEATURES * has_roles)
     for node in list(nodes.values())[1:]:
         join(node)
-    north.run(["CREATE USER app PASSWORD 'app'", "GRANT pg_write_all_data TO app", "UPDATE gauges SET mm = 1440", "DELETE FROM gauges WHERE id = 1"])
+    north.run(["CREATE USER app PASSWORD 'app'", f"GRANT {'pg_read_all_data, ' * has_roles}pg_write_all_data TO app", "UPDATE gauges SET mm = 1440", "DELETE FROM gauges WHERE id = 1"])
     settle(f)
     head.run(["SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE table_name = 'gauges'", "SELECT siding.set_copies(1)",
               "BEGIN", "SELECT siding.set_scope_column('bridges', 'region')", "SELECT siding.set_scope_parent('surveys', 'bridge')", "COMMIT"])
@@ -148,6 +158,14 @@ def check(f, saved):
             f.expect((got := answer(node, sql)) == [(wanted,)], f"goes-on: {sql} gives {got} on {node.name}")
 
 
+def keeps_rights_and_periods(f, saved):
+    for name in "head", "north":
+        node = saved.nodes[name]
+        with log_in(node, "inspector", "inspector") as inspector:
+            f.expect((got := inspector.execute("SELECT id FROM patrols ORDER BY 1").fetchall()) == [(1,), (3,)], f"policy: {name} shows {got}")
+        f.expect((got := answer(node, "SELECT count(*) FROM patrols WHERE region = 1")) == [("3",)], f"ageing: {name} has {got}")
+
+
 def come_from_backups(f, release):
     saved = Saved(f, release, lay_out=lay_out)
     saved.restore_backups()
@@ -185,3 +203,15 @@ def folders_of_0_6_0(f):
 @case("held")
 def backups_and_seeds_of_0_6_0(f):
     come_from_backups(f, "0.6.0")
+
+
+@case("held")
+def folders_of_0_7_0(f):
+    saved = Saved(f, "0.7.0", lay_out=lay_out)
+    check(f, saved)
+    keeps_rights_and_periods(f, saved)
+
+
+@case("held")
+def backups_and_seeds_of_0_7_0(f):
+    come_from_backups(f, "0.7.0")

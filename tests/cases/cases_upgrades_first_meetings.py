@@ -1,15 +1,14 @@
-"""Updates of 0.3.0 that meet their rivals only after the upgrade. OLD_BINARY must be that release's."""
+"""Updates of 0.3.0 that meet their rivals only after the upgrade."""
 import random
 
 from cases_upgrades_names import old_depot
 from cases_upgrades_unmarked_writes import RIVALS
 from cases_upgrades_unrecorded import old_depots_apart, old_node, upgrade
-from rig import Profile, by_hand, case, until
+from rig import Profile, begins_on, case, until
 from steps_privacy import DEFECTS
 from steps_region import calls
 from steps_sync import listening
 
-NEEDS_0_3 = "it needs OLD_BINARY to be that of 0.3.0"
 LOST = "SELECT row_data->>'note', written_by FROM siding.lost_updates ORDER BY 1"
 CONVERSION = "ALTER TABLE defects ALTER note TYPE varchar(20) USING replace(note, 'cracked', 'broken')"
 
@@ -21,7 +20,7 @@ def expect_everywhere(f, shown, lost):
         f.expect(found == (shown, lost), f"kept-or-listed: {node.name} has {str(found)[:200]}")
 
 
-@by_hand(NEEDS_0_3)
+@begins_on("0.3.0")
 @case("loss", "LEFT-4")
 def losing_value_that_0_3_0_wrote_is_listed(f):
     """When the two meet, each one's heads show that it has never had the other's write. The entry is then like any other."""
@@ -33,7 +32,7 @@ def losing_value_that_0_3_0_wrote_is_listed(f):
     expect_everywhere(f, "sound", [])
 
 
-@by_hand(NEEDS_0_3)
+@begins_on("0.3.0")
 @case("loss", "LEFT-4")
 def large_value_that_0_3_0_wrote_is_listed_if_it_loses_to_a_later_release(f):
     large = "crack " * 20_000
@@ -44,7 +43,7 @@ def large_value_that_0_3_0_wrote_is_listed_if_it_loses_to_a_later_release(f):
     expect_everywhere(f, "sound", [(large, "south")])
 
 
-@by_hand(NEEDS_0_3)
+@begins_on("0.3.0")
 @case("loss", "LEFT-4")
 def value_that_0_3_0_wrote_is_listed_if_the_winner_has_moved_its_row(f):
     _, south = old_depots_apart(f, DEFECTS, RIVALS[0], ["UPDATE defects SET note = 'sound', region = 1"])
@@ -53,7 +52,7 @@ def value_that_0_3_0_wrote_is_listed_if_the_winner_has_moved_its_row(f):
     expect_everywhere(f, "sound", [("cracked", "depot")])
 
 
-@by_hand(NEEDS_0_3)
+@begins_on("0.3.0")
 @case("held", "LEFT-4")
 def value_that_0_3_0_wrote_in_a_quiet_column_is_not_listed(f):
     depot, south = old_depots_apart(f, DEFECTS, *RIVALS)
@@ -74,7 +73,7 @@ def update_behind_a_backlog(f):
     return depot, tablet
 
 
-@by_hand(NEEDS_0_3)
+@begins_on("0.3.0")
 @case("loss", "LEFT-4")
 def value_that_0_3_0_wrote_is_listed_if_it_is_beaten_before_it_could_be_sent(f):
     """The link breaks once the winner has come, so only the depot can tell. The winner is today's, and has no mark for an old value."""
@@ -105,7 +104,7 @@ def beat_by_a_later_batch(f, depot, tablet, statement=RIVALS[1][0], lost="cracke
     expect_everywhere(f, "sound", [(lost, "depot")])
 
 
-@by_hand(NEEDS_0_3)
+@begins_on("0.3.0")
 @case("loss", "LEFT-4")
 def value_that_0_3_0_wrote_is_listed_if_a_later_batch_beats_it_before_it_could_be_sent(f):
     """The same, but the winner is written while the backlog is on its way."""
@@ -114,7 +113,7 @@ def value_that_0_3_0_wrote_is_listed_if_a_later_batch_beats_it_before_it_could_b
     beat_by_a_later_batch(f, depot, tablet)
 
 
-@by_hand(NEEDS_0_3)
+@begins_on("0.3.0")
 @case("loss", "LEFT-4")
 def value_that_0_3_0_wrote_is_listed_if_an_urgent_transaction_beats_it(f):
     depot, tablet = update_behind_a_backlog(f)
@@ -122,7 +121,7 @@ def value_that_0_3_0_wrote_is_listed_if_an_urgent_transaction_beats_it(f):
     beat_by_a_later_batch(f, depot, tablet, f"BEGIN; SET LOCAL siding.priority = 'urgent'; {RIVALS[1][0]}; COMMIT")
 
 
-@by_hand(NEEDS_0_3)
+@begins_on("0.3.0")
 @case("loss", "LEFT-4")
 def value_that_0_3_0_wrote_is_listed_on_a_depot_that_has_since_run_the_previous_release(f):
     depot, tablet = update_behind_a_backlog(f)
@@ -134,7 +133,7 @@ def value_that_0_3_0_wrote_is_listed_on_a_depot_that_has_since_run_the_previous_
     beat_by_a_later_batch(f, depot, tablet)
 
 
-@by_hand(NEEDS_0_3)
+@begins_on("0.3.0")
 @case("loss", "LEFT-4")
 def value_that_0_3_0_wrote_is_listed_if_a_change_of_type_has_converted_it(f):
     depot, tablet = update_behind_a_backlog(f)
@@ -143,7 +142,7 @@ def value_that_0_3_0_wrote_is_listed_if_a_change_of_type_has_converted_it(f):
     beat_by_a_later_batch(f, depot, tablet, lost="broken")
 
 
-@by_hand(NEEDS_0_3)
+@begins_on("0.3.0")
 @case("loss", "LEFT-4")
 def exactly_the_unseen_updates_of_0_3_0_are_listed_after_a_change_of_type(f):
     """The tablets have had the updates of the even rows. One meets the depot, and the other only a mate that has never had the old values."""
@@ -172,7 +171,7 @@ def exactly_the_unseen_updates_of_0_3_0_are_listed_after_a_change_of_type(f):
         f.expect(sorted(found := node.rows(LOST)) == lost, f"kept-or-listed: {node.name} lists {len(found)} of {len(lost)}: {found[:3]}")
 
 
-@by_hand(NEEDS_0_3)
+@begins_on("0.3.0")
 @case("held", "LEFT-4")
 def values_of_0_3_0_that_are_replaced_on_purpose_are_not_listed(f):
     """They reach the tablets only after the upgrade. Each node then replaces some, live, urgently and across kills."""
@@ -203,7 +202,7 @@ def values_of_0_3_0_that_are_replaced_on_purpose_are_not_listed(f):
         f.expect(not (found := node.rows(LOST)), f"listed-rightly: {node.name} has {len(found)}, such as {found[:1]}")
 
 
-@by_hand(NEEDS_0_3)
+@begins_on("0.3.0")
 @case("loss", "LEFT-4")
 def exactly_the_unseen_updates_of_0_3_0_are_listed_in_a_random_fleet(f):
     """Four nodes update rows that all of them had, and some of those again. The tablets come back at once, or one by one."""

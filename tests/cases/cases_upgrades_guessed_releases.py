@@ -1,6 +1,6 @@
 """A view must not be taken for one of another release than that which wrote its query."""
-from cases_upgrades_names import NEEDS_BINARY, old_depot
-from rig import answer, by_hand, case
+from cases_upgrades_names import old_depot
+from rig import answer, begins_on, case
 
 
 def answers_as_before(f, depot, queries, afterwards=()):
@@ -17,13 +17,13 @@ def alter_an_old_view(f, change):
     answers_as_before(f, depot, ["TABLE due"], [f"ALTER VIEW due {change}"])
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("wrong", "TOOLS-303")
 def old_view_keeps_its_outer_column_when_its_own_is_renamed(f):
     alter_an_old_view(f, "RENAME version TO wanted")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("held", "TOOLS-303")
 def old_view_keeps_its_outer_column_when_it_gets_an_option(f):
     alter_an_old_view(f, "SET (security_barrier = true)")

@@ -85,6 +85,11 @@ def held_batch_of_0_6_0(f):
     release_after_the_upgrade(f, "0.6.0")
 
 
+@case("held")
+def held_batch_of_0_7_0(f):
+    release_after_the_upgrade(f, "0.7.0")
+
+
 @case("loss", "UPGRADE-20")
 def held_batch_of_0_2_0(f):
     """The same from 0.2.0."""

@@ -1,8 +1,8 @@
-"""What an earlier release has left in a folder, under today's commands. OLD_BINARY must be 0.4.0's."""
+"""What an earlier release has left in a folder, under today's commands."""
 import subprocess
 
-from cases_upgrades_rolling import NEEDS_BINARY, old_release
-from rig import answer, by_hand, case, until
+from cases_upgrades_rolling import old_release
+from rig import answer, begins_on, case, until
 
 
 def salvage_a_sound_folder(f, binary):
@@ -14,13 +14,13 @@ def salvage_a_sound_folder(f, binary):
     f.expect(before == after or "nothing was changed" not in said, f"unchanged: the format went from {before!r} to {after!r}, and it said {said!r}")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("promise", "TOOLS-3")
 def salvage_upgrades_a_folder_and_says_that_nothing_changed(f):
     salvage_a_sound_folder(f, f.opts.bin)
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("held")
 def salvage_of_the_same_release_changes_nothing(f):
     salvage_a_sound_folder(f, old_release()[1])
@@ -47,13 +47,13 @@ def upgrade_with_a_scope_parent(f, is_local):
     f.expect(tablet.state("UPDATE checks SET defect = 2 WHERE id = 1") != "XX000", "no-panic: a new parent gives XX000")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("loss", "TOOLS-4")
 def children_of_a_table_that_was_made_local_before_the_upgrade_stay_on_their_node(f):
     upgrade_with_a_scope_parent(f, is_local=True)
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("held")
 def children_of_a_replicated_table_are_delivered_after_the_upgrade(f):
     upgrade_with_a_scope_parent(f, is_local=False)

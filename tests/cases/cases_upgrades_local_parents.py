@@ -1,6 +1,6 @@
-"""The rows that 0.4.0 has stranded under a local scope parent. OLD_BINARY must be 0.4.0's."""
-from cases_upgrades_rolling import NEEDS_BINARY, old_release
-from rig import by_hand, case
+"""The rows that 0.4.0 has stranded under a local scope parent."""
+from cases_upgrades_rolling import old_release
+from rig import begins_on, case
 from steps_sync import comes_to
 
 LISTED = "SELECT row_data->>'id' FROM siding.conflicts WHERE constraint_name = 'checks_local_parent'"
@@ -8,7 +8,7 @@ SEND = """WITH gone AS (DELETE FROM checks WHERE _row_id IN (SELECT row_id FROM 
   WHERE constraint_name = 'checks_local_parent') RETURNING *) INSERT INTO checks TABLE gone"""
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("loss", "TOOLS-4")
 def rows_that_a_local_parent_stranded_are_listed_until_they_are_sent(f):
     new, f.opts.bin = f.opts.bin, old_release()[1]

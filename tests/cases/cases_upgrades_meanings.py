@@ -4,13 +4,13 @@ import os
 from cases_dumps_restoring import restore
 from cases_import_partition_views import READINGS
 from cases_upgrades_names import old_depot
-from rig import by_hand, case, connect
+from rig import begins_on, case, connect
 from steps_client import export_once, run_import, url_of
 from steps_photos import postgres
 from steps_queries import script
 
 
-@by_hand("it needs 0.5.0's binary as OLD_BINARY")
+@begins_on("0.5.0")
 @case("held", "LEFT-11")
 def fleet_of_0_5_0_keeps_its_rules_and_gets_the_new_lexemes(f):
     new, depot = f.opts.bin, old_depot(f)

@@ -1,18 +1,15 @@
-"""Moves and releases that 0.4.0 made lack the records that later fixes go by. OLD_BINARY must be 0.4.0's."""
+"""Moves and releases that 0.4.0 made lack the records that later fixes go by."""
 import copy
 import os
 
 from cases_history_authors import author_of_a_moved_row
 from cases_sync_releases import earlier_transaction_and_a_release, restore_to_before_a_rule
-from cases_upgrades_namesakes import NEEDS_0_4
-from rig import Skip, by_hand, case, listed
+from rig import begins_on, case, listed
 from steps_sync import DEFECTS, comes_to
 
 
 def begin_with_the_old_release(f):
     """Returns a function that upgrades the nodes which are running."""
-    if "OLD_BINARY" not in os.environ:
-        raise Skip("OLD_BINARY is not set")
     f.opts = copy.copy(f.opts)
     new, f.opts.bin = f.opts.bin, os.environ["OLD_BINARY"]
 
@@ -28,13 +25,13 @@ def begin_with_the_old_release(f):
     return upgrade
 
 
-@by_hand(NEEDS_0_4)
+@begins_on("0.4.0")
 @case("wrong", "LEDGER-6")
 def row_that_0_4_0_has_moved_names_its_writer(f):
     author_of_a_moved_row(f, (2,), begin_with_the_old_release(f))
 
 
-@by_hand(NEEDS_0_4)
+@begins_on("0.4.0")
 @case("wrong", "WAITS-2")
 def release_by_0_4_0_tears_an_earlier_transaction(f):
     earlier_transaction_and_a_release(f, True, begin_with_the_old_release(f))
@@ -45,7 +42,7 @@ def release_by_0_4_0_tears_an_earlier_transaction(f):
     f.expect([it[0] for it in listed(reader)] == ["incomplete"], f"listed: {listed(reader)}")
 
 
-@by_hand(NEEDS_0_4)
+@begins_on("0.4.0")
 @case("held", "WAITS-2")
 def upgraded_depot_bounds_its_release_so_that_a_mate_is_enough(f):
     upgrade = begin_with_the_old_release(f)
@@ -65,25 +62,25 @@ def release_an_old_move(f, change, wanted):
     f.expect([it[0] for it in listed(f.nodes[0])] == ["incomplete"], f"listed: {listed(f.nodes[0])}")
 
 
-@by_hand(NEEDS_0_4)
+@begins_on("0.4.0")
 @case("held", "SYNC-310")
 def release_of_a_move_by_0_4_0_revives_a_deleted_row(f):
     release_an_old_move(f, "DELETE FROM defects WHERE id = 2", [1, 2, 3, 4])
 
 
-@by_hand(NEEDS_0_4)
+@begins_on("0.4.0")
 @case("held", "SYNC-310")
 def release_of_a_move_by_0_4_0_erases_a_row_whose_region_had_changed(f):
     release_an_old_move(f, "UPDATE defects SET region = 2 WHERE id = 3", [1, 2, 4])
 
 
-@by_hand(NEEDS_0_4)
+@begins_on("0.4.0")
 @case("held", "SYNC-310")
 def release_of_a_move_by_0_4_0_keeps_unchanged_rows(f):
     restore_to_before_a_rule(f, [1, 2, 3, 4], before_the_restore=begin_with_the_old_release(f))
 
 
-@by_hand(NEEDS_0_4)
+@begins_on("0.4.0")
 @case("held", "FIELD-1")
 def rule_whose_key_0_4_0_has_replaced_follows_the_old_parent_until_it_is_set_again(f):
     upgrade = begin_with_the_old_release(f)

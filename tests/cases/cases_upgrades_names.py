@@ -1,19 +1,12 @@
 """Stored definitions keep their meaning when a release adds names."""
 import os
 import subprocess
-from pathlib import Path
 
-from rig import Skip, answer, by_hand, case
-
-NEEDS_BINARY = "it needs an earlier release's binary"
+from rig import answer, begins_on, case
 
 
 def old_depot(f):
-    new = f.opts.bin
-    old = Path(os.environ.get("OLD_BINARY", f"{new}-0.3.0"))
-    if not old.exists():
-        raise Skip("OLD_BINARY is not set")
-    return f.runs(f.add("depot", start=False), old).start()
+    return f.runs(f.add("depot", start=False), os.environ["OLD_BINARY"]).start()
 
 
 def same_after_the_upgrade(f, statements, queries):
@@ -37,14 +30,14 @@ def functions_with_parameters(f, by, at):
     ], ["SELECT first_of('ann')", "SELECT sign('ann'::text)", "SELECT purge('2010-01-01')", "SELECT count(*) FROM notes"])
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("loss", "OPS-1")
 def hidden_columns_take_the_place_of_parameters_after_an_upgrade(f):
     """Functions of the earlier release have parameters called `_written_at` and `_written_by`. One now deletes every row."""
     functions_with_parameters(f, "_written_by", "_written_at")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("held")
 def other_parameters_mean_the_same_after_an_upgrade(f):
     functions_with_parameters(f, "_author", "_before")
@@ -54,14 +47,14 @@ def view_of(f, relation):
     same_after_the_upgrade(f, [f"CREATE VIEW watched AS SELECT * FROM {relation}"], ["SELECT count(*) FROM watched"])
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("promise", "OPS-6")
 def view_of_the_nodes_fails_after_an_upgrade(f):
     """`siding.nodes` has gained a column."""
     view_of(f, "siding.nodes")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("held")
 def view_of_the_peers_works_after_an_upgrade(f):
     view_of(f, "siding.peers")
@@ -74,20 +67,20 @@ def own_domain(f, name):
     ], ["SELECT tax(10.123)", f"SELECT 1234.567::{name}"])
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("wrong", "OPS-8")
 def new_types_hide_an_applications_own_after_an_upgrade(f):
     """The earlier release had no type `money`, so the application made its own."""
     own_domain(f, "money")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("held")
 def other_domains_mean_the_same_after_an_upgrade(f):
     own_domain(f, "amount")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("wrong", "OPS-8")
 def new_names_hide_a_function_and_a_table_after_an_upgrade(f):
     same_after_the_upgrade(f, [
@@ -97,7 +90,7 @@ def new_names_hide_a_function_and_a_table_after_an_upgrade(f):
     ], ["SELECT point(1, 2)", "SELECT two()"])
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("wrong", "OPS-8")
 def new_function_that_fits_better_takes_a_call_after_an_upgrade(f):
     same_after_the_upgrade(f, ["CREATE FUNCTION point(numeric, numeric) RETURNS text LANGUAGE sql AS $$SELECT 'mine'$$"], ["SELECT point(1, 2)"])
@@ -116,7 +109,7 @@ def built_in_names_hide_those_that_are_made_after_them(f):
         depot.start()
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("promise", "OPS-6")
 def new_column_of_the_nodes_is_ambiguous_in_a_view(f):
     same_after_the_upgrade(f, [
@@ -126,7 +119,7 @@ def new_column_of_the_nodes_is_ambiguous_in_a_view(f):
     ], ["TABLE installed", "SELECT app FROM both_ways"])
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("promise", "OPS-6")
 def materialized_view_of_the_nodes_is_not_refreshed_after_an_upgrade(f):
     same_after_the_upgrade(f, [
@@ -136,7 +129,7 @@ def materialized_view_of_the_nodes_is_not_refreshed_after_an_upgrade(f):
     ], ["SELECT refresh()"])
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("wrong", "DISK-2")
 def earlier_folder_with_a_spoilt_format_passes_for_upgraded(f):
     new, depot = f.opts.bin, old_depot(f)

@@ -1,8 +1,7 @@
 """Stored SQL that names an application's own type, when a release has a built-in one of that name."""
-from cases_upgrades_names import NEEDS_BINARY, same_after_the_upgrade
-from rig import answer, by_hand, case
+from cases_upgrades_names import same_after_the_upgrade
+from rig import answer, begins_on, case
 
-NEEDS_0_4 = "it needs OLD_BINARY to be that of 0.4.0"
 REFRESH = "CREATE FUNCTION refresh() RETURNS int LANGUAGE plpgsql AS 'BEGIN REFRESH MATERIALIZED VIEW due; RETURN 1; END'"
 
 
@@ -26,7 +25,7 @@ def refresh_keeps_a_domain_of_another_name(f):
     refresh_with_the_catalog_last(f, "amount")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("wrong", "TOOLS-20")
 def refresh_takes_the_built_in_type_after_an_upgrade(f):
     same_after_the_upgrade(f, materialized_cast("money"), ["SELECT refresh()", "TABLE due"])
@@ -40,13 +39,13 @@ def trigger_beside_a_domain(f, name):
     ], ["INSERT INTO payments VALUES (1) RETURNING due"])
 
 
-@by_hand(NEEDS_0_4)
+@begins_on("0.4.0")
 @case("stuck", "TOOLS-21")
 def condition_of_a_trigger_refuses_all_inserts_after_an_upgrade(f):
     trigger_beside_a_domain(f, "money")
 
 
-@by_hand(NEEDS_0_4)
+@begins_on("0.4.0")
 @case("held", "TOOLS-21")
 def condition_of_a_trigger_works_beside_another_domain(f):
     trigger_beside_a_domain(f, "amount")
@@ -59,19 +58,19 @@ def view_with_an_outer_column(f, column, result="node"):
     ], ["TABLE current"])
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("wrong", "TOOLS-22")
 def new_column_of_the_nodes_hides_an_outer_one_in_a_view(f):
     view_with_an_outer_column(f, "version")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("held", "TOOLS-22")
 def other_outer_columns_mean_the_same_in_a_view(f):
     view_with_an_outer_column(f, "build")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("wrong", "TOOLS-22")
 def new_column_of_the_nodes_hides_an_outer_one_that_the_view_also_shows(f):
     """0.3.0 and 0.4.0 store this view alike, and mean different columns by it."""

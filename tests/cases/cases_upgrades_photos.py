@@ -1,11 +1,11 @@
-"""Photographs that 0.5.0 has in custody, or has left over, when it is upgraded. OLD_BINARY names that release's program."""
+"""Photographs that 0.5.0 has in custody, or has left over, when it is upgraded."""
 from cases_upgrades_moves import begin_with_the_old_release
-from rig import by_hand, case, until
+from rig import begins_on, case, until
 from steps_photos import ATTACH, PROMPT, SCOPE, TABLE, delivered, digest, read, set_mode, take
 from steps_strict import restart
 
 
-@by_hand("it needs an earlier release")
+@begins_on("0.5.0")
 @case("loss", "CORE-130")
 def photographs_that_0_5_0_owed_or_left_over_are_delivered(f):
     """Of the five, one stays, one has moved, one was deleted by each node, and one is in a scope that the tablet has lost."""

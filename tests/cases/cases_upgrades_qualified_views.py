@@ -1,6 +1,6 @@
 """A view from 0.3.0 that names a column of `siding.nodes` with its schema."""
-from cases_upgrades_names import NEEDS_BINARY, old_depot
-from rig import by_hand, case
+from cases_upgrades_names import old_depot
+from rig import begins_on, case
 
 
 def rename_and_define_again(f, column):
@@ -13,13 +13,13 @@ def rename_and_define_again(f, column):
         f.expect((state := depot.state(sql)) is None, f"runs {sql.split()[0]}: {state} for {sql}")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("stuck", "DRIVER-437")
 def old_view_that_names_a_column_with_its_schema_can_be_renamed(f):
     rename_and_define_again(f, "siding.nodes.name")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("held", "DRIVER-437")
 def old_view_that_names_a_column_with_its_table_can_be_renamed(f):
     rename_and_define_again(f, "nodes.name")

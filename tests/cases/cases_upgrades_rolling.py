@@ -3,22 +3,18 @@ import os
 
 from cases_upgrades_faults import cut_short, expect_whole, fill_up, refusal, saved_tablet
 from cases_upgrades_saved import Upgraded
-from rig import LAN, Profile, Skip, answer, by_hand, case, fleet, until
+from rig import LAN, Profile, Skip, answer, begins_on, case, fleet, until
 from steps_security import WRITER, log_in
 from steps_store import small_disk
 from steps_sync import DEFECTS, back_up, bulk, comes_to, founder, leave, listening, restore
 from steps_upgrades import answers, build, metrics, status
 
-NEEDS_BINARY = "it needs an earlier release's binary"
-
 
 def old_release():
-    if "OLD_BINARY" not in os.environ:
-        raise Skip("OLD_BINARY is not set")
     return os.environ["OLD_VERSION"], os.environ["OLD_BINARY"]
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("held")
 def depots_first_and_tablets_as_they_return(f):
     """The depots are upgraded while the tablets are away. Each tablet comes back, works on, is told, is upgraded and delivers."""
@@ -73,7 +69,7 @@ def depots_first_and_tablets_as_they_return(f):
     upgraded.goes_on()
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("held")
 def old_release_opens_what_was_not_upgraded(f):
     """After an upgrade that had no room, or was killed before it took effect, the earlier release has all that it had."""
@@ -112,7 +108,7 @@ def begin_with_old_release(f):
     return upgrade
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.2.0")
 @case("held")
 def work_handed_to_a_mate_is_not_taken_for_delivered(f):
     """A tablet has lost a scope, and only its mate has its last write there. It is upgraded, and meets the depot first."""
@@ -142,7 +138,7 @@ def work_handed_to_a_mate_is_not_taken_for_delivered(f):
     comes_to(f, "truthful", tablet, "SELECT siding.reached_depot()", [("t",)])
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("held")
 def node_that_was_once_mended_keeps_its_logins(f):
     """The earlier release has replaced a tablet's damaged database."""
@@ -157,7 +153,7 @@ def node_that_was_once_mended_keeps_its_logins(f):
     log_in(tablet, "app", "app").close()
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("held")
 def held_and_unfinished_transfers_begin_again(f):
     """A restored depot holds half of a transaction back, and a newcomer has part of its first copy, when all are upgraded."""

@@ -1,12 +1,12 @@
-"""Rows that 0.4.0 has misplaced or converted. OLD_BINARY must be 0.4.0's."""
+"""Rows that 0.4.0 has misplaced or converted."""
 from cases_schema_conversions import CONVERSIONS
-from cases_upgrades_rolling import NEEDS_BINARY, old_release
-from rig import by_hand, case, listed, until
+from cases_upgrades_rolling import old_release
+from rig import begins_on, case, listed, until
 from steps_policies import comes_back
 from steps_strict import restart
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("wrong", "MERGE-15")
 def upgrade_moves_a_row_that_was_left_in_its_former_scope(f):
     new, f.opts.bin = f.opts.bin, old_release()[1]
@@ -21,7 +21,7 @@ def upgrade_moves_a_row_that_was_left_in_its_former_scope(f):
     f.expect(until(lambda: stranger.rows("TABLE sites"), 30), "everywhere: a row whose scope is NULL is not on every node")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("held", "LEFT-10")
 def conversions_of_an_earlier_release_read_as_they_did(f):
     new, f.opts.bin = f.opts.bin, old_release()[1]

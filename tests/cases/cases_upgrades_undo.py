@@ -1,15 +1,13 @@
-"""What 0.5.0 recorded of its deletes and undos. OLD_BINARY must be 0.5.0's."""
+"""What 0.5.0 recorded of its deletes and undos."""
 from cases_undo_listed_work import deliver, two_offline_tablets
 from cases_undo_partial_histories import purge_behind_a_restored_depot
 from cases_upgrades_moves import begin_with_the_old_release
-from rig import by_hand, case
+from rig import begins_on, case
 from steps_policies import SUM, last_id, undelete, undo
 from steps_sync import comes_to
 
-NEEDS_0_5 = "it needs OLD_BINARY to be that of 0.5.0"
 
-
-@by_hand(NEEDS_0_5)
+@begins_on("0.5.0")
 @case("held", "TOOLS-206")
 def undelete_finishes_a_partial_undo_of_0_5_0(f):
     upgrade = begin_with_the_old_release(f)
@@ -42,13 +40,13 @@ def add_around_a_delete(f, is_undone_first):
     f.expect(found == (95, -7), f"counts-once: the row and the list have {found}")
 
 
-@by_hand(NEEDS_0_5)
+@begins_on("0.5.0")
 @case("held", "CORE-233")
 def additions_around_a_delete_of_0_5_0_count_once(f):
     add_around_a_delete(f, False)
 
 
-@by_hand(NEEDS_0_5)
+@begins_on("0.5.0")
 @case("held", "CORE-233")
 def additions_around_an_undo_of_0_5_0_count_once(f):
     add_around_a_delete(f, True)

@@ -1,12 +1,11 @@
-"""Fleets of 0.5.0 that are upgraded in the middle of their work. OLD_BINARY must be 0.5.0's."""
+"""Fleets of 0.5.0 that are upgraded in the middle of their work."""
 import random
 import time
 from contextlib import suppress
 
 import psycopg
 from cases_upgrades_moves import begin_with_the_old_release
-from cases_upgrades_undo import NEEDS_0_5
-from rig import LAN, Profile, answer, by_hand, case, errors, until
+from rig import LAN, Profile, answer, begins_on, case, errors, until
 from steps_photos import ATTACH, PROMPT, SCOPE, TABLE, digest, read, take
 from steps_sync import back_up, comes_to, regional_depot, restore
 
@@ -147,7 +146,7 @@ class Work:
             f.expect(until(lambda row=row: read(head, row) == digest(row, BYTES), 10), f"kept: {row} gives {read(head, row)}")
 
 
-@by_hand(NEEDS_0_5)
+@begins_on("0.5.0")
 @case("held")
 def fleet_of_0_5_0_is_upgraded_at_a_random_moment(f):
     """By --seed. The depots go together, and the tablets work on and follow in any order."""

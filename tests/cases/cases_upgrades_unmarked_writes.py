@@ -1,8 +1,8 @@
-"""Writes of earlier releases lack the marks that today's go by. OLD_BINARY must be 0.4.0's, or 0.3.0's where a case says so."""
+"""Writes of earlier releases lack the marks that today's go by."""
 from cases_undo_concurrent_work import STOCK, UNDO
-from cases_upgrades_names import NEEDS_BINARY, old_depot
+from cases_upgrades_names import old_depot
 from cases_upgrades_unrecorded import old_depots_apart, upgrade
-from rig import by_hand, case
+from rig import begins_on, case
 from steps_policies import entries
 from steps_privacy import DEFECTS, expect_not_in_folder
 
@@ -16,7 +16,7 @@ def meet_and_upgrade(f, schema, on_depot, on_south):
     return depot
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("wrong", "CORE-107")
 def undo_misses_no_addition_that_a_set_of_0_4_0_had_not_seen(f):
     """The additions that the set has missed come to zero."""
@@ -29,7 +29,7 @@ def undo_misses_no_addition_that_a_set_of_0_4_0_had_not_seen(f):
 RIVALS = [[f"UPDATE defects SET note = '{note}'"] for note in ("cracked", "sound")]
 
 
-@by_hand("it needs OLD_BINARY to be that of 0.3.0")
+@begins_on("0.3.0")
 @case("held", "LEFT-4")
 def value_that_lost_under_0_3_0_is_not_listed(f):
     """A limit: that release kept nothing of it."""
@@ -38,7 +38,7 @@ def value_that_lost_under_0_3_0_is_not_listed(f):
         f.expect((node.one("SELECT note FROM defects"), entries(node)) == ("sound", "[]"), f"later-wins: {node.rows('TABLE defects')} and {entries(node)}")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.4.0")
 @case("hole", "ACCESS-3")
 def later_tablet_is_not_sent_the_value_that_an_earlier_release_has_masked(f):
     depot = old_depot(f)

@@ -1,17 +1,15 @@
-"""Rows and definitions of early releases lack the notes that later fixes go by. OLD_BINARY must be 0.3.0's."""
+"""Rows and definitions of early releases lack the notes that later fixes go by."""
 import os
 
 from cases_collected_late_writes import OPEN, rejoin, shows
 from cases_schema_cascades import CASCADE
 from cases_schema_drops import DROP_SPARES, TAGGED
-from cases_upgrades_names import NEEDS_BINARY, old_depot
+from cases_upgrades_names import old_depot
 from fleet import free_port
-from rig import Skip, answer, by_hand, case, listed, until
+from rig import answer, begins_on, case, listed, until
 from steps_expiry import PROMPT, collected
 from steps_schema import SPARES, take_schema
 from steps_sync import DEFECTS, bulk, comes_to
-
-NEEDS_0_1 = "it needs FIRST_BINARY to be that of 0.1.0"
 
 
 def old_node(f, name, peers, scopes=None):
@@ -40,7 +38,7 @@ def old_depots_apart(f, schema, on_north, on_south):
     return north, south
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("loss", "SCHEMA-7")
 def cascade_spares_a_child_that_0_3_0_wrote_in_sight_of_twins(f):
     """The remark takes its scope from a key that two defects have. Both are renumbered and one is deleted. It may be the other's."""
@@ -56,7 +54,7 @@ def cascade_spares_a_child_that_0_3_0_wrote_in_sight_of_twins(f):
     f.expect(north.rows("TABLE remarks") or listed(north), "kept-or-listed: the remark is gone, and nothing is listed")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("wrong", "SCHEMA-302")
 def index_of_0_3_0_gets_a_body_that_a_fork_has_replaced(f):
     function = "CREATE OR REPLACE FUNCTION band(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 / {}'".format
@@ -71,7 +69,7 @@ def index_of_0_3_0_gets_a_body_that_a_fork_has_replaced(f):
     f.expect(north.state("INSERT INTO t VALUES (11)") == "23505" or listed(north), f"unique: {north.rows('SELECT band(a) FROM t')}, and nothing is listed")
 
 
-@by_hand(NEEDS_BINARY)
+@begins_on("0.3.0")
 @case("held", "PROM-18")
 def row_that_0_3_0_showed_in_part_stays_so_until_a_depot_has_heard(f):
     """The depot puts a late remark into region 3, while a tablet gives it a parent with no scope. The tablet hears of that from a mate."""
@@ -106,9 +104,7 @@ def row_that_0_3_0_showed_in_part_stays_so_until_a_depot_has_heard(f):
 
 def move_a_collected_row(f, is_old, schema=(*DEFECTS, OPEN), region=1):
     """A tablet moves the row to its mate's region. It is deleted and collected without both, and only the mate comes back."""
-    if "FIRST_BINARY" not in os.environ:
-        raise Skip("FIRST_BINARY is not set")
-    depot = f.runs(f.add("depot", start=False), os.environ["FIRST_BINARY"]).start()
+    depot = f.runs(f.add("depot", start=False), os.environ["OLD_BINARY"]).start()
     depot.run(schema if is_old else DEFECTS)
     mate = old_node(f, "mate", [depot], (2,))
     tablet = old_node(f, "tablet", [depot, mate], (region, 2))
@@ -130,37 +126,35 @@ def move_a_collected_row(f, is_old, schema=(*DEFECTS, OPEN), region=1):
     f.expect(until(lambda: not depot.rows("TABLE defects"), 5), f"stays-deleted: the row is back, and {listed(depot)} is listed")
 
 
-@by_hand(NEEDS_0_1)
+@begins_on("0.1.0")
 @case("wrong", "LEFT-6")
 def late_move_revives_a_collected_row_of_0_1_0(f):
     move_a_collected_row(f, is_old=True)
 
 
-@by_hand(NEEDS_0_1)
+@begins_on("0.1.0")
 @case("wrong", "LEFT-6")
 def late_move_revives_a_collected_row_that_a_lone_node_of_0_1_0_gave_its_scope(f):
     move_a_collected_row(f, is_old=True, schema=[DEFECTS[0], OPEN, DEFECTS[1]])
 
 
-@by_hand(NEEDS_0_1)
+@begins_on("0.1.0")
 @case("held", "LEFT-6")
 def late_move_by_a_tablet_that_lacks_the_first_scope_revives_no_collected_row_of_0_1_0(f):
     move_a_collected_row(f, is_old=True, schema=[*DEFECTS, OPEN, "UPDATE defects SET region = 3"], region=3)
 
 
-@by_hand(NEEDS_0_1)
+@begins_on("0.1.0")
 @case("held", "LEFT-6")
 def late_move_revives_no_collected_row_from_after_the_upgrade(f):
     move_a_collected_row(f, is_old=False)
 
 
-@by_hand(NEEDS_0_1)
+@begins_on("0.1.0")
 @case("held", "LEFT-6")
 def moved_rows_of_0_1_0_stay_when_their_neighbours_are_collected(f):
     """0.1.0 has forgotten the roots of the first ten. Nodes then get the rows' old and new scopes in each order."""
-    if "FIRST_BINARY" not in os.environ:
-        raise Skip("FIRST_BINARY is not set")
-    depot = f.runs(f.add("depot", start=False), os.environ["FIRST_BINARY"]).start()
+    depot = f.runs(f.add("depot", start=False), os.environ["OLD_BINARY"]).start()
     depot.run([DEFECTS[0], bulk(1, 10, 0), DEFECTS[1], bulk(1, 10, 10)])
     tablet = old_node(f, "tablet", [depot], (1, 2))
     old_node(f, "first", [depot], (1,)), old_node(f, "second", [depot], (2,))
@@ -182,7 +176,7 @@ def moved_rows_of_0_1_0_stay_when_their_neighbours_are_collected(f):
     f.sound()
 
 
-@by_hand("it needs OLD_BINARY to be that of 0.2.0")
+@begins_on("0.2.0")
 @case("stuck", "SCHEMA-77")
 def kept_function_of_0_2_0_keeps_what_its_defaults_use(f):
     north, south = old_depots_apart(f, [*SPARES, "CREATE TABLE jobs (id int, tag text)", TAGGED], [], [])
@@ -199,7 +193,7 @@ def kept_function_of_0_2_0_keeps_what_its_defaults_use(f):
         f.expect(got == [("1", "high3")], f"usable: an insert on {node.name} gives {got}, and it lists {listed(node)}")
 
 
-@by_hand("it needs OLD_BINARY to be that of 0.2.0")
+@begins_on("0.2.0")
 @case("held", "LOSSES-4")
 def function_of_0_2_0_that_the_check_drops_is_not_kept_for_a_default(f):
     north, south = old_depots_apart(f, ["CREATE TABLE jobs (id int)", "CREATE TABLE gauges (mm int)"], ["DROP TABLE gauges"],

@@ -25,7 +25,7 @@ def previous_binary(version=None):
     built = Path(__file__).parents[2] / "target/releases"
     path = built / version / "siding" if version else Path(os.environ.get("SIDING_PREVIOUS") or built / "previous")
     if not path.exists():
-        raise RuntimeError(f"there is no {path}; run `scripts/releases previous`, or set SIDING_PREVIOUS")
+        raise RuntimeError(f"there is no {path}; run `scripts/releases all`")
     return str(path.resolve())
 
 

@@ -1,5 +1,6 @@
 """What every case uses: a scratch fleet, a NAT-like UDP proxy, and the comparison of whole nodes."""
 import copy
+import functools
 import os
 import select
 import socket
@@ -22,6 +23,7 @@ def case(kind, bug=None):
     def register(function):
         assert function.__name__ not in CASES, f"two cases are called {function.__name__}"
         function.bug, function.is_expected_to_fail, function.why_by_hand = bug, False, None
+        function.old_version = None
         CASES[function.__name__] = (kind, function)
         return function
     return register
@@ -37,6 +39,27 @@ def by_hand(why):
     """scripts/test leaves the case out. It runs after all others, by itself."""
     def mark(function):
         function.why_by_hand = why
+        return function
+    return mark
+
+
+def also_beside(version):
+    """Adds a twin of the case, in which this release is the previous one."""
+    def register(function):
+        def twin(f):
+            os.environ["SIDING_PREVIOUS"] = fleet.previous_binary(version)
+            function(f)
+        functools.update_wrapper(twin, function)
+        twin.__name__ = f"{function.__name__}_beside_{version.replace('.', '_')}"
+        CASES[twin.__name__] = (CASES[function.__name__][0], twin)
+        return function
+    return register
+
+
+def begins_on(version):
+    """The case upgrades from this release's program, which it finds in OLD_BINARY. Set that and OLD_VERSION to try another."""
+    def mark(function):
+        function.old_version = version
         return function
     return mark
 

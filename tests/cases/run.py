@@ -2,6 +2,7 @@
 """Reproductions of Siding's bugs, with real nodes and clients. See README.md."""
 import argparse
 import importlib
+import os
 import subprocess
 import sys
 import traceback
@@ -32,6 +33,8 @@ def labels_of(name):
 def run_here(name, opts):
     report = rig.fleet.Report()
     try:
+        if (version := rig.CASES[name][1].old_version) and "OLD_BINARY" not in os.environ:
+            os.environ.update(OLD_VERSION=version, OLD_BINARY=rig.fleet.previous_binary(version))
         with rig.Rig(opts, report) as f:
             rig.CASES[name][1](f)
             f.sound()

@@ -78,7 +78,7 @@ class Run(crossed.Run):
         return node
 
     def set_up(self):
-        self.log({"e": "run", "has_moves": self.has_moves, "depots_drop": self.depots_drop})
+        self.log({"e": "run", "has_moves": self.has_moves, "depots_drop": self.depots_drop, "date": self.date()})
         office = self.add(OFFICE, "full", [], None)
         office.run([*load.SCHEMA, "SELECT siding.set_replication('receipts', 'both')" if self.has_moves else "SELECT siding.set_scope_column('receipts', 'region')"])
         if self.opts.upgrade:
@@ -214,10 +214,14 @@ class Run(crossed.Run):
         self.upgrade(straggler)
         self.fleet.adds_previous = False
 
+    def note_jump(self, days):
+        self.log({"e": "jump", "from": self.date(), "days": days})
+
     def pass_weeks(self):
         rng = random.Random(f"{self.opts.seed} weeks")
         while not self.is_over.wait(WEEK_SECONDS):
-            self.calendar.set_ahead(days := rng.choice([7, 7, 7, 3, 16]))
+            self.note_jump(days := rng.choice([7, 7, 7, 3, 16]))
+            self.calendar.set_ahead(days)
             self.weeks += days / 7
             self.segments |= {path for node in self.nodes.values() for path in node.dir.glob("rows/*.seg")}
 
@@ -316,6 +320,7 @@ class Run(crossed.Run):
         office = self.nodes[OFFICE]
         office.rows("SELECT siding.dismiss(row_id) FROM (SELECT DISTINCT row_id FROM siding.conflicts WHERE kind = 'update_delete') c")
         for days in 16 * 7, 14, 16 * 7, 14:
+            self.note_jump(days)
             self.calendar.pass_days(days)
             self.calendar.age(office, *(node for node in self.nodes.values() if node is not office), backs_up=False)
 

@@ -139,7 +139,13 @@ class Checker:
             before = snapshot
 
     def deliveries(self, snapshot, receipts, where):
-        """Depots tell each other ages, and the clock jumps by whole days meanwhile. So only the time of day is compared, which starts at noon."""
+        """Depots tell each other ages, and the clock jumps by whole days meanwhile. So commits are compared by the time of day, which starts at noon,
+        and the day may be out by the jumps that the record has since that time. A node sees a jump up to a second late."""
+        for name, date in snapshot.get("delivered", ()):
+            jumps = [(it["from"] % DAY - date % DAY, it["days"]) for it in self.of["jump"] if it["from"] % DAY <= snapshot["date"] % DAY]
+            day = self.run["date"] // DAY + sum(days for after, days in jumps if after < 0)
+            if abs(date // DAY - day) > sum(days for after, days in jumps if after > -2):
+                self.broke("D117", (snapshot["node"], name, "day"), f"{where} says that {name} is at day {date // DAY:.0f}, and not {day:.0f}")
         through = {name: date % DAY for name, date in snapshot.get("delivered", ())}
         due = [t for t in self.txns.values() if t["outcome"] == "yes" and t["date"] % DAY < through.get(t["node"], 0) and t["id"] not in self.undone]
         self.figures["commits that delivered_through covered"] += len(due)
@@ -149,7 +155,7 @@ class Checker:
 
     def late_children(self, node, snapshot, txns):
         """The readings that the head office had not been seen to have when it moved their visit. A tablet cannot take one to a region that it
-        lacks, so it keeps that until a depot has, which must be before the fleet is at rest."""
+        lacks, so it keeps that, listed as an orphan, until a depot has, which must be before the fleet is at rest."""
         if node["role"] != "tablet" or snapshot["stage"] or not self.moved:
             return []
         moves = {w["id"]: t["t0"] for t in txns if t["kind"] == "move" for w in t["writes"]}
@@ -163,7 +169,7 @@ class Checker:
         if early := unborn & set(shown) | {key for key in shown if key in model and root(model, key) not in model}:
             return self.broke("D10", (name, min(early)), f"{where} shows writes of {sorted(early)[:5]} without their inserts")
         for key in self.late_children(node, snapshot, txns):
-            if shown.get(key) == model.get(key) and self.born[key]["visit"] not in shown:
+            if shown.get(key) == model.get(key) and self.born[key]["visit"] not in shown and key in snapshot["orphans"]:
                 self.figures["late children that had yet to follow"] += bool(shown.pop(key, None))
         model = {key: row for key, row in model.items() if root(model, key) in model and model[root(model, key)]["region"] in (node["scopes"] or REGIONS)}
         for key, row in shown.items():

@@ -229,6 +229,8 @@ def snapshot(run, sql, rng, stage=None):
     values = {row[-1] for row in event["rows"]["samples"]} | sql.node.sampled
     event["by_index"] = [(value, sql(f"SELECT count(*) FROM samples WHERE value = {value}")[0][0]) for value in rng.sample(sorted(values), min(3, len(values)))]
     sql.node.sampled = values
+    if sql.node.role == "tablet":
+        event["orphans"] = [key for key, in sql("SELECT (row_data->>'id')::bigint FROM siding.conflicts WHERE kind = 'foreign_key' AND table_name = 'readings'")]
     if stage:
         event["notes"], event["listed"] = sql(NOTES), sql(LISTED)
     sql("ROLLBACK")

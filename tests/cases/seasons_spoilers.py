@@ -99,7 +99,17 @@ def a_list_shows_a_hidden_row(events):
 
 
 def delivered_through_runs_ahead(events):
-    snapshots(events, OFFICE)[0]["delivered"] = [["near", 86399]]
+    snapshots(events, OFFICE)[0]["delivered"] = [["near", 1e12]]
+
+
+def delivered_through_runs_ahead_by_hours(events):
+    snapshot = snapshots(events, OFFICE)[0]
+    snapshot["delivered"] = [["near", snapshot["date"] // 86400 * 86400 + 86399]]
+
+
+def delivered_through_runs_ahead_by_a_day(events):
+    snapshot = snapshots(events, OFFICE, "aged")[0]
+    snapshot["delivered"] = [["office", snapshot["date"] + 86400]]
 
 
 def reached_depot_is_true_too_soon(events):
@@ -118,5 +128,6 @@ SPOILERS = {a_young_row_leaves: "B10", open_work_leaves_for_a_moment: "D132", a_
             a_visit_leaves_before_its_reading: "D130", the_head_office_lets_a_row_go: "B8", a_late_edit_is_lost: "B10", an_addition_counts_twice: "D80",
             a_batch_is_torn: "B10", an_index_lags: "B7", a_power_cut_loses_a_commit: "B8", a_young_row_is_read_only: "D130",
             a_lost_update_is_not_listed: "D56", a_revocation_is_ignored: "D140", a_grant_is_ignored: "D140", a_hidden_row_is_shown: "D140",
-            a_list_shows_a_hidden_row: "D142", delivered_through_runs_ahead: "D117", reached_depot_is_true_too_soon: "D7",
+            a_list_shows_a_hidden_row: "D142", delivered_through_runs_ahead: "D117", delivered_through_runs_ahead_by_hours: "D117",
+            delivered_through_runs_ahead_by_a_day: "D117", reached_depot_is_true_too_soon: "D7",
             a_retired_row_is_in_no_archive: "D131"}

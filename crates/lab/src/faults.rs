@@ -28,7 +28,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use siding_fleet::wait_until;
 use tempfile::TempDir;
@@ -79,31 +79,40 @@ pub struct Options {
     pub urls: Vec<String>,
 }
 
-/// Makes one run with `seed`. Its folder is kept if the verdict has a violation.
+/// Makes one run with `seed`. Its folder is kept unless it passes. It fails if a fault that was named never happened.
 pub fn run(options: &Options, seed: u64) -> Result<Verdict> {
     let parent = options.dir.clone().unwrap_or_else(std::env::temp_dir);
     let folder = TempDir::with_prefix_in(
         format!("siding-faults-{seed}-"),
         std::path::absolute(parent)?,
-    )?;
-    let record = folder.path().join("record.jsonl");
+    )?
+    .keep();
+    let record = folder.join("record.jsonl");
     let recorder = Recorder::create(&record)?;
     eprintln!(
         "seed {seed}: {} s of faults in {}",
         options.seconds,
-        folder.path().display()
+        folder.display()
     );
     match options.urls.is_empty() {
-        true => run_own_fleet(options, seed, folder.path(), recorder)?,
+        true => run_own_fleet(options, seed, &folder, recorder)?,
         false => run_given_fleet(options, seed, recorder)?,
     }
     let verdict = check_record(&record)?;
+    for fault in options.faults.iter().filter(|_| verdict.is_clean()) {
+        let name = fault.name();
+        let has_happened = verdict.count(&format!("fault-{name}")) > 0;
+        ensure!(has_happened, "seed {seed}: the fault {name} never happened");
+    }
     // A run with a longer limit may pass and yet be slower than was promised. That too must be looked into.
     if !verdict.is_clean() || verdict.count("agreed-after-ms") > PROMISED_SECONDS * 1000 {
         eprintln!(
             "seed {seed}: the record, logs and folders stay in {}",
-            folder.keep().display()
+            folder.display()
         );
+    } else {
+        // A node that was only just killed may still be writing there.
+        _ = std::fs::remove_dir_all(folder);
     }
     Ok(verdict)
 }

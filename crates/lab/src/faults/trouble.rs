@@ -114,6 +114,13 @@ pub enum Fault {
     RowsLeave,
 }
 
+impl Fault {
+    pub(super) fn name(self) -> String {
+        let value = self.to_possible_value().expect("every fault has a name");
+        value.get_name().into()
+    }
+}
+
 /// Makes the clone, and hurts the fleet for `duration`.
 pub fn cause(
     fleet: &Machines,
@@ -223,8 +230,7 @@ pub fn supervise(fleet: &Machines, clients: &Clients) -> Result<()> {
 }
 
 fn record_fault(clients: &Clients, node: usize, at: Micros, fault: Fault) {
-    let value = fault.to_possible_value().expect("every fault has a name");
-    let name = value.get_name().into();
+    let name = fault.name();
     clients.recorder.add(&Event::Fault { node, at, name });
 }
 

@@ -67,6 +67,10 @@ impl Victim<'_> {
         else {
             return false;
         };
+        // One that is still joining could not tell its key once it is cut off.
+        if self.clients.own_key(self.node).is_none() {
+            return false;
+        }
         self.record(Event::Rescope {
             node: self.node,
             region,

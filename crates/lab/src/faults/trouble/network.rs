@@ -168,6 +168,10 @@ fn block_udp(routes: &[&Route], breaks_tcp: bool, random: &mut StdRng) -> bool {
 impl Victim<'_> {
     pub(super) fn pause_sync(&mut self) -> Result<bool> {
         let (clients, node) = (self.clients, self.node);
+        // One that is still catching up can be neither paused nor resumed.
+        if clients.connect(node).is_none() {
+            return Ok(false);
+        }
         let is_paused = clients.run(node, "SELECT siding.set_sync_mode('paused')");
         self.wait(0.0, 4.0);
         if self.random.random_bool(0.3) {
