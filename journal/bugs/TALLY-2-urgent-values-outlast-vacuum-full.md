@@ -1,0 +1,12 @@
+# TALLY-2: `VACUUM FULL` leaves the values of urgent transactions
+
+**Found by** an independent model-run test of erasing, with a marked value on each of 18 paths.
+
+**How it showed.** A tablet inserted a row under an urgent rule, and the depot overwrote a value of it. No node kept a history, and all were in sync. After two rounds of `VACUUM FULL` and a restart,
+the value was in a table of RocksDB on the depot, the tablet and its mate. collection.md lists what may keep a value, and has no urgent transactions.
+
+**Cause** (read). Each node keeps the transaction's parcel in the database for 14 days (`sync/src/replica/shelf.rs`). `Store::purge` forgets the cuts, and knows nothing of the shelf.
+
+**Open.**
+
+**Test.** `vacuum_full_erases_an_overwritten_value_of_an_urgent_transaction`.
