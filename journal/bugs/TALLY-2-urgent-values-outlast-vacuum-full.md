@@ -7,6 +7,8 @@ the value was in a table of RocksDB on the depot, the tablet and its mate. colle
 
 **Cause** (read). Each node keeps the transaction's parcel in the database for 14 days (`sync/src/replica/shelf.rs`). `Store::purge` forgets the cuts, and knows nothing of the shelf.
 
-**Open.**
+**Fix.** `VACUUM FULL` drops every parcel, as it drops the cuts. The weekly rewrite leaves both for their 14 days.
+
+**Cost.** Urgent work that a peer lacks at that moment goes with the backlog. To keep the parcels whose values all still stand would mean reading each of their rows, for a rare coincidence.
 
 **Test.** `vacuum_full_erases_an_overwritten_value_of_an_urgent_transaction`.

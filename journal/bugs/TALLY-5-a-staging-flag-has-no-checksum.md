@@ -8,6 +8,8 @@ rows, and reading their values failed with `XX001`. Nothing was listed. It mende
 **Cause** (read; the control agrees). The flag lies outside the frame's checksum (`read_record` in `sync/src/staging/files.rs`). `HasRequirements` and `Plain` differ by one bit, and `Payload::recover` skips a plain frame's rows.
 So it skips their signers and late edits too.
 
-**Open.**
+**Fix.** The flag of a plain frame is now `0xfc`, which is six bits or more from every other. The 0 of earlier releases is read as "has requirements", which only costs reading the frame. A checksum cannot cover the flag, since that is written after the frame is.
+
+**Cost.** A transfer that 0.7.0 staged is read once more at the start.
 
 **Test.** `rows_wait_for_their_large_values_although_a_staged_frames_flag_is_spoilt`.

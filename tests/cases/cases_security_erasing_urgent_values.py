@@ -1,7 +1,7 @@
 """What VACUUM FULL leaves of a value that an urgent transaction wrote."""
 import random
 
-from rig import case, expected_failure
+from rig import case
 
 SECRET = random.Random(1).randbytes(48)
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, severity int, witness bytea)", "SELECT siding.set_scope_column('defects', 'region')",
@@ -32,7 +32,6 @@ def erase(f, severity):
     f.expect(not found, f"erased: it is in {found}")
 
 
-@expected_failure
 @case("hole", "TALLY-2")
 def vacuum_full_erases_an_overwritten_value_of_an_urgent_transaction(f):
     erase(f, 5)

@@ -3,7 +3,7 @@ import os
 from pathlib import Path
 
 import psycopg
-from rig import answer, case, connect, expected_failure
+from rig import answer, case, connect
 
 READINGS = ["CREATE TABLE readings (id int PRIMARY KEY, region int NOT NULL, note text)", "SELECT siding.set_scope_column('readings', 'region')"]
 NOTE = "'gauge=1435 ' || repeat('.', 2000)"
@@ -58,14 +58,12 @@ def sort(f, spoils):
     f.expect(notes == {"gauge=1435"}, f"damage-is-not-served: the query gives {notes}")
 
 
-@expected_failure
 @case("wrong", "TALLY-1")
 def large_transaction_does_not_commit_a_bit_that_its_temporary_file_has_spoilt(f):
     """The commit may fail, or have the values that the client wrote."""
     update(f, True)
 
 
-@expected_failure
 @case("wrong", "TALLY-1")
 def large_sort_does_not_return_a_bit_that_its_temporary_file_has_spoilt(f):
     sort(f, True)

@@ -3,7 +3,7 @@ import random
 import struct
 import time
 
-from rig import LAN, Profile, answer, case, connect, expected_failure, until
+from rig import LAN, Profile, answer, case, connect, until
 
 PREFIX = struct.Struct("<IB")
 REPORTS = "SELECT count(*), count(md5(scan)) FROM reports"
@@ -47,7 +47,6 @@ def restart_with_flipped_bit(f, beyond_flag):
     f.agree([depot, tablet], [REPORTS])
 
 
-@expected_failure
 @case("wrong", "TALLY-5")
 def rows_wait_for_their_large_values_although_a_staged_frames_flag_is_spoilt(f):
     restart_with_flipped_bit(f, 0)

@@ -367,6 +367,11 @@ impl Network {
         self.node.hurry();
     }
 
+    /// Lets go of the replaced values that are kept for peers, so that a purge of the store erases them.
+    pub fn forget_replaced_values(&self) -> Result<()> {
+        Ok(self.node.replica.forget_parcels()?)
+    }
+
     /// How much this node syncs.
     pub fn sync_mode(&self) -> SyncMode {
         self.node.dialling.mode()

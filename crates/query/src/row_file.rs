@@ -1,6 +1,6 @@
 //! Rows in a temporary file, to be read back by their numbers.
 //!
-//! The file is a series of blocks of whole rows. Memory has only where each block starts, and the last block until it is full.
+//! The file is a series of blocks of whole rows, each followed by its checksum. Memory has only where each block starts, and the last block until it is full.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
@@ -110,7 +110,10 @@ impl RowFile {
             Some(file) => file,
             None => self.file.insert(tempfile::tempfile()?),
         };
-        file.write_all_at(&self.tail, start)?;
+        let rows_end = self.tail.len();
+        self.tail.extend(crc32fast::hash(&self.tail).to_le_bytes());
+        let written = file.write_all_at(&self.tail, start);
+        written.inspect_err(|_| self.tail.truncate(rows_end))?;
         self.blocks.push((self.len, start + self.tail.len() as u64));
         self.tail.clear();
         Ok(())
@@ -147,6 +150,15 @@ impl RowFile {
             block.rows = first..*end_row;
             block.bytes.resize((end - start) as usize, 0);
             file.read_exact_at(&mut block.bytes, start)?;
+            let rows_end = block.bytes.len() - size_of::<u32>();
+            let (rows, checksum) = block.bytes.split_at(rows_end);
+            if checksum != crc32fast::hash(rows).to_le_bytes() {
+                bail!(
+                    DATA_CORRUPTED,
+                    "a temporary file of this statement is damaged; check the disk of the temporary directory"
+                );
+            }
+            block.bytes.truncate(rows_end);
         } else {
             block.rows = first..self.len;
             block.bytes.clone_from(&self.tail);

@@ -184,7 +184,7 @@ pub fn declare(library: &mut Library) {
         .volatile();
 }
 
-fn from_network(error: siding_net::Error) -> Error {
+pub(crate) fn from_network(error: siding_net::Error) -> Error {
     from_coded(error.sqlstate(), error)
 }
 

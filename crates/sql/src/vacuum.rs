@@ -8,6 +8,7 @@ use siding_syntax::ast::{Name, NamedOption, OptionValue};
 use siding_tables::from_store;
 use siding_values::{Result, bail, error};
 
+use crate::administration::from_network;
 use crate::runner::Runner;
 use crate::settings::parse_boolean;
 
@@ -41,6 +42,8 @@ pub fn rewrite_files(runner: &Runner, tables: &[(Name, Vec<String>)]) -> Result<
     }
     // A snapshot keeps all that it can see.
     runner.forget_snapshot();
+    let network = &runner.engine().network;
+    network.forget_replaced_values().map_err(from_network)?;
     let (store, (done, outcome)) = (runner.engine().database.store().clone(), mpsc::channel());
     // A compaction cannot be called off, so a statement that is cancelled leaves it running.
     let thread = std::thread::Builder::new().name("purge".into());

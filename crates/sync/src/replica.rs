@@ -854,6 +854,11 @@ impl Replica {
         salvaged
     }
 
+    /// Lets go of the copies of urgent transactions. Peers that lack those then get them with the backlog.
+    pub fn forget_parcels(&self) -> Result<()> {
+        self.shelf.clear()
+    }
+
     /// Collects the tombstones that are due, and says how many. Call it once in each `interval`,
     /// from one thread. On a node where nothing changes it reads nothing.
     pub fn collect(&self, interval: Duration) -> Result<u64> {

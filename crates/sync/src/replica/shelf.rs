@@ -214,6 +214,15 @@ impl Shelf {
         self.write(ParcelWrites::default())
     }
 
+    /// Drops every parcel, since one may have a value that has been overwritten.
+    pub(crate) fn clear(&self) -> Result<()> {
+        let _in_order = self.storing.lock();
+        for (number, _) in self.after(0) {
+            self.contents.lock().remove(number);
+        }
+        self.write(ParcelWrites::default())
+    }
+
     fn write(&self, mut writes: ParcelWrites) -> Result<()> {
         let dropped = self.contents.lock().dropped.clone();
         if dropped.is_empty() && writes.parcels.is_empty() && writes.packed_through.is_none() {

@@ -49,10 +49,10 @@ pub(super) fn assert_unlocked() {
     assert!(!HOLDS_INBOX_LOCK.get(), "the inbox is locked");
 }
 
-/// What checking a frame showed.
+/// What checking a frame showed. No checksum covers it, so the one that spares a frame its reading is many bits from the others.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Finding {
-    Plain = 0,
+    Plain = 0xfc,
     /// It has catalog rows or signed moves, whose signers have yet to be reviewed, or it refers to
     /// ordinary large values.
     HasRequirements = 1,
@@ -381,8 +381,9 @@ fn read_record(file: &mut impl Read) -> io::Result<Record> {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
     let finding = match flag {
-        0 => Finding::Plain,
-        1 => Finding::HasRequirements,
+        0xfc => Finding::Plain,
+        // Up to 0.7.0, a plain frame had 0.
+        0 | 1 => Finding::HasRequirements,
         _ => Finding::Unchecked,
     };
     Ok(Record { finding, frame })

@@ -1,17 +1,18 @@
 //! The row versions of a large transaction, in a temporary file that only grows.
 //!
 //! ```text
-//! | length of the stored document: 2 | the document | the changes |
+//! | checksum of the rest: 4 | length of the stored document: 2 | the document | the changes |
 //! ```
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::num::NonZeroU16;
 
-use siding_values::Result;
+use siding_values::{Result, bail};
 
 use crate::schema::row_version::RowVersion;
 
+const CHECKSUM_BYTES: usize = 4;
 const WRITE_BYTES: usize = 256 << 10;
 const READ_BYTES: usize = 4 << 10;
 
@@ -34,15 +35,19 @@ impl VersionFile {
             .as_deref()
             .filter(|_| version.blobs.is_none())?;
         let changes = version.changes.as_deref().unwrap_or_default();
-        let length = NonZeroU16::new(u16::try_from(2 + base.len() + changes.len()).ok()?)?;
+        let length = CHECKSUM_BYTES + 2 + base.len() + changes.len();
+        let length = NonZeroU16::new(u16::try_from(length).ok()?)?;
         if self.tail.len() >= WRITE_BYTES {
             self.write_tail().ok()?;
         }
-        let offset = self.written + self.tail.len() as u64;
+        let start = self.tail.len();
+        self.tail.extend_from_slice(&[0; CHECKSUM_BYTES]);
         for part in [&(base.len() as u16).to_le_bytes(), base, changes] {
             self.tail.extend_from_slice(part);
         }
-        Some((offset, length))
+        let (checksum, checked) = self.tail[start..].split_at_mut(CHECKSUM_BYTES);
+        checksum.copy_from_slice(&crc32fast::hash(checked).to_le_bytes());
+        Some((self.written + start as u64, length))
     }
 
     fn write_tail(&mut self) -> io::Result<()> {
@@ -58,7 +63,13 @@ impl VersionFile {
     }
 
     pub fn read(&mut self, offset: u64, length: NonZeroU16) -> Result<RowVersion> {
-        let bytes = self.bytes(offset, length.get().into())?;
+        let (checksum, bytes) = (self.bytes(offset, length.get().into())?).split_at(CHECKSUM_BYTES);
+        if checksum != crc32fast::hash(bytes).to_le_bytes() {
+            bail!(
+                DATA_CORRUPTED,
+                "a temporary file of this transaction is damaged; check the disk of the temporary directory"
+            );
+        }
         let (base, changes) = bytes[2..].split_at(u16::from_le_bytes([bytes[0], bytes[1]]).into());
         Ok(RowVersion {
             base: Some(base.into()),
