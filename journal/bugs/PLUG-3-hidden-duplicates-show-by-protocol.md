@@ -1,0 +1,11 @@
+# PLUG-3 (open): with `row_security = off`, hidden duplicates show or not by how a query is sent
+
+**Found by** an independent model-run test of the clients and connectors.
+
+**How it showed.** In one REPEATABLE READ, READ ONLY transaction, a sum over a table with `set_aside` gave 8 as text, 16 when prepared, and then 16 as text. An export whose login has that setting copies the hidden rows, which the same login does not see on the depot.
+
+**Cause.** `Runner::execute` (`sql/src/commands.rs`) takes any read-only transaction with that setting for a dump, and sets a flag that lasts. Statements that run by a template (`sql/src/session/templates.rs`), and `COPY`, do not come through there, and use whatever an earlier one has left.
+
+**Open.** The manual says only that `pg_dump` has such rows.
+
+**Tests.** `--case PLUG-3`.
