@@ -6,6 +6,6 @@
 
 **Cause.** The node stops being regional as soon as it hears of its new role (`review` in `net`, which calls `set_regional_depot`), but does not hold everything yet. `records_everything` in `store/src/history/recording.rs` wants one or the other. Only read.
 
-**Open.** The gap lasts as long as the download, or as long as no holder of the other scopes is in reach.
+**Open.** The gap lasts as long as the download, or as long as no holder of the other scopes is in reach. A regional depot that has just repaired itself also has no feed, for 10 to 30 ms after it takes logins.
 
 **Tests.** `--case PLUG-2`.
