@@ -1,4 +1,4 @@
-# PLUG-5 (open): a failed COMMIT makes a temporary table keep its rows
+# PLUG-5: a failed COMMIT makes a temporary table keep its rows
 
 **Found by** an independent model-run test of the clients and connectors.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `clear_temporary_tables` (`sql/src/runner/ending.rs`) forgets the action of each dropped table before the commit is sure.
 
-**Open.** Any failure of COMMIT after that point should do it, such as `40001`. The case uses a deferred key.
+**Fix.** The actions of dropped tables are forgotten only once the commit has succeeded.
 
 **Tests.** `--case PLUG-5`.

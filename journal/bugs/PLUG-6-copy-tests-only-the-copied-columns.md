@@ -1,4 +1,4 @@
-# PLUG-6 (open): the `WHERE` of `COPY FROM` sees only the copied columns
+# PLUG-6: the `WHERE` of `COPY FROM` sees only the copied columns
 
 **Found by** an independent model-run test of the clients and connectors.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Import::new` (`sql/src/copy.rs`) binds the condition to the listed columns, and it is tested before the defaults are filled in.
 
-**Open.** PostgreSQL tests the whole row, with its defaults.
+**Fix.** The condition is bound to the table's columns, and the loader tests it after it has filled in the defaults. As in PostgreSQL, a skipped row uses up a sequence's number.
 
 **Tests.** `--case PLUG-6`.

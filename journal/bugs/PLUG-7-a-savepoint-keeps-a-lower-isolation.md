@@ -1,4 +1,4 @@
-# PLUG-7 (open): a rolled-back `SET TRANSACTION` leaves its isolation in force
+# PLUG-7: a rolled-back `SET TRANSACTION` leaves its isolation in force
 
 **Found by** an independent model-run test of the clients and connectors.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `set_modes` (`sql/src/runner.rs`) changes the isolation of the tables even within a savepoint. `roll_back_to` (`sql/src/runner/ending.rs`) puts back only the modes that are shown.
 
-**Open.** Only a client that PostgreSQL would refuse meets this.
+**Fix.** The `SET` is refused with `25001` within a savepoint, as in PostgreSQL.
 
 **Tests.** `--case PLUG-7`.

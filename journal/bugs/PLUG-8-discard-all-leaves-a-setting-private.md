@@ -1,4 +1,4 @@
-# PLUG-8 (open): `DISCARD ALL` leaves a setting private
+# PLUG-8: `DISCARD ALL` leaves a setting private
 
 **Found by** an independent model-run test of the clients and connectors.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Secrets::settings` (`sql/src/privacy.rs`) is never cleared, not even by `discard` (`sql/src/commands.rs`), which has reset every setting.
 
-**Open.** The outcome depends on which connection the pool hands out.
+**Fix.** A commit forgets the secrecy of each setting that is empty by then. That covers `DISCARD ALL`, `RESET` and local values alike. Clearing it in `DISCARD ALL` alone was the first idea, and would have missed the other two.
 
 **Tests.** `--case PLUG-8`.

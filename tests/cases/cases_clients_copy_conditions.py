@@ -1,6 +1,6 @@
 """The WHERE of a COPY FROM sees the table's whole row, as in PostgreSQL."""
 import psycopg
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_photos import postgres
 
 
@@ -20,13 +20,11 @@ def loads_alike(f, statement, lines):
     f.expect(found in (wanted, "0A000"), f"as PostgreSQL: {found}, and not {wanted}")
 
 
-@expected_failure
 @case("wrong", "PLUG-6")
 def copy_tests_the_whole_row_in_the_tables_order(f):
     loads_alike(f, "COPY readings (mm, id, source) FROM STDIN WHERE readings <> ROW(1, 2, 'a')::readings", "2\t1\ta\n1\t2\ta\n")
 
 
-@expected_failure
 @case("promise", "PLUG-6")
 def copy_tests_a_column_that_the_file_lacks(f):
     loads_alike(f, "COPY readings (id, mm) FROM STDIN WHERE source = 'file'", "1\t2\n")

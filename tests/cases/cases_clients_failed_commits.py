@@ -1,6 +1,6 @@
 """A COMMIT that fails leaves the session's temporary tables as they were."""
 import psycopg
-from rig import case, connect, expected_failure
+from rig import case, connect
 
 STAGING = "CREATE TEMP TABLE staging (amount int) ON COMMIT DELETE ROWS"
 
@@ -21,7 +21,6 @@ def books_after(f, ending):
     f.expect(found == [10, 20, 30], f"as PostgreSQL: the bookings are {found}")
 
 
-@expected_failure
 @case("wrong", "PLUG-5")
 def temporary_table_is_still_emptied_after_the_commit_of_its_drop_has_failed(f):
     books_after(f, "COMMIT")

@@ -1,6 +1,6 @@
 """A transaction runs at the isolation level that it shows."""
 import psycopg
-from rig import case, connect, expected_failure
+from rig import case, connect
 
 
 def reads_twice_after(f, statement):
@@ -20,7 +20,6 @@ def reads_twice_after(f, statement):
     f.expect(first == second, f"one snapshot: a {level} transaction counts {first} and then {second}")
 
 
-@expected_failure
 @case("wrong", "PLUG-7")
 def transaction_stays_serializable_after_another_level_is_rolled_back(f):
     reads_twice_after(f, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED")

@@ -1,6 +1,6 @@
 """After DISCARD ALL, what a pool's last client did makes no difference to the next."""
 import psycopg
-from rig import case, connect, expected_failure
+from rig import case, connect
 
 SCHEMA = ["CREATE TABLE staff (region int NOT NULL, name text)", "SELECT siding.set_scope_column('staff', 'region')", "INSERT INTO staff VALUES (1, 'ann')",
           "CREATE TABLE notices (body text, author text DEFAULT current_setting('app.who', true))"]
@@ -22,13 +22,11 @@ def posts_after(f, earlier, is_on_tablet):
     f.expect(found == [("line closed", "bob")], f"everywhere: another region's tablet has {found}")
 
 
-@expected_failure
 @case("wrong", "PLUG-8")
 def notice_reaches_all_tablets_although_a_pooled_session_once_had_a_private_setting(f):
     posts_after(f, "SELECT set_config('app.who', name, true) FROM staff", is_on_tablet=True)
 
 
-@expected_failure
 @case("promise", "PLUG-8")
 def depot_takes_a_notice_although_a_pooled_session_once_had_a_private_setting(f):
     posts_after(f, "SELECT set_config('app.who', name, true) FROM staff", is_on_tablet=False)

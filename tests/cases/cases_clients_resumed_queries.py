@@ -5,7 +5,7 @@ Drivers bind a named portal and run it later whenever they fetch rows in parts. 
 import subprocess
 
 import psycopg
-from rig import Skip, case, connect, expected_failure, listed
+from rig import Skip, case, connect, listed
 from steps_client import url_of
 
 ASYNCPG = """
@@ -58,13 +58,11 @@ def logs_salaries(f, run):
     f.expect(state == "42501" and not found, f"private: the query gave {state}, and a tablet of another region has {found}")
 
 
-@expected_failure
 @case("hole", "PLUG-9")
 def private_values_stay_off_tablets_if_a_query_is_fetched_in_parts(f):
     logs_salaries(f, in_parts)
 
 
-@expected_failure
 @case("hole", "PLUG-9")
 def private_values_stay_off_tablets_if_a_query_is_a_held_cursor(f):
     logs_salaries(f, by_held_cursor)
@@ -89,13 +87,11 @@ def both_take_five(f, run):
     f.expect(found == 100 - 5 * states.count(None), f"each counts: {states.count(None)} nodes took 5 of 100, {found} are left, and the lists have {entries}")
 
 
-@expected_failure
 @case("loss", "PLUG-9")
 def subtractions_through_a_function_count_or_fail_if_their_query_is_fetched_in_parts(f):
     both_take_five(f, in_parts)
 
 
-@expected_failure
 @case("loss", "PLUG-9")
 def subtractions_through_a_function_count_or_fail_if_their_query_is_a_held_cursor(f):
     both_take_five(f, by_held_cursor)
@@ -120,7 +116,6 @@ def logs_a_variable(f, sql):
     f.expect(state == "42501" and not found, f"private: the query gave {state}, and a tablet of another region has {found}")
 
 
-@expected_failure
 @case("hole", "PLUG-9")
 def private_variable_stays_off_tablets_if_the_client_fetches_its_cursor(f):
     logs_a_variable(f, "SELECT report(false); FETCH ALL rows")

@@ -211,16 +211,15 @@ impl<'a> Import<'a> {
         options: &[NamedOption],
     ) -> Result<Self> {
         let positions = copied_columns(&table, names)?;
-        let columns = positions.iter().map(|&position| &table.columns[position]);
-        let mut fields: Vec<Field> = columns
-            .map(|column| Field::new(&column.name, column.data_type.clone()))
-            .collect();
+        let columns = table.columns.iter();
+        let row = Vec::from_iter(columns.map(|it| Field::new(&it.name, it.data_type.clone())));
+        let mut fields = Vec::from_iter(positions.iter().map(|it| row[*it].clone()));
         let names: Vec<String> = fields.iter().map(|field| field.name.clone()).collect();
         let bind = |filter| {
             let bound = siding_query::bind_new_expression(
                 runner,
                 filter,
-                (&table.name, &fields),
+                (&table.name, &row),
                 "COPY FROM WHERE conditions",
                 None,
             )?;
@@ -334,13 +333,6 @@ impl<'a> Import<'a> {
             None => Ok(()),
         }
     }
-
-    fn insert(&self, loader: &mut Loader, values: &mut Vec<Value>) -> Result<()> {
-        match &self.filter {
-            Some(filter) if !filter.test(values, self.runner)? => Ok(()),
-            _ => loader.insert(self.runner, values),
-        }
-    }
 }
 
 /// The records of a COPY FROM on their way into the table.
@@ -439,7 +431,8 @@ impl<'a> Intake<'a> {
             return import.check_header(row.0);
         }
         import.convert(row, line, &mut self.values)?;
-        let inserted = import.insert(&mut self.loader, &mut self.values);
+        let inserted =
+            (self.loader).insert_if(import.runner, &mut self.values, import.filter.as_ref());
         inserted.map_err(|error| error.with_context(import.place(line)))
     }
 }

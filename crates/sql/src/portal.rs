@@ -16,9 +16,9 @@ use siding_values::{Context, Error, Result, Value, error};
 
 use crate::Format;
 use crate::memory::{Budget, statement_bytes};
-use crate::privacy::Secrecy;
 use crate::runner::Runner;
 use crate::statement::{Inputs, Results, Statement, check_columns};
+use crate::{privacy, totals};
 
 /// About what an open query takes, besides its plan and the rows that it keeps.
 const CURSOR_BYTES: usize = 16 << 10;
@@ -51,8 +51,8 @@ pub struct Cursor {
     passed_lost: Option<Error>,
     /// The query of DECLARE, whose tables are in use until the cursor is closed or its transaction ends.
     declared: Option<Rc<Prepared>>,
-    /// That of its rows, by what its parameters were when it was declared.
-    secrecy: Secrecy,
+    /// `None` unless a plan gives its rows.
+    trace: Option<Trace>,
     /// Rows count from 1, with a place before the first and one after the last.
     position: usize,
     exhausted: bool,
@@ -61,6 +61,14 @@ pub struct Cursor {
     /// All rows, once they are kept.
     kept: Option<Vec<Vec<Value>>>,
     kept_memory: Option<Budget>,
+}
+
+/// What the guards of private values and of totals know of a query. A session forgets that when a statement ends, and a cursor's
+/// rows are made and used in later ones.
+struct Trace {
+    plan: Rc<Prepared>,
+    secrets: privacy::OpenQuery,
+    totals: totals::OpenQuery,
 }
 
 impl Portal {
@@ -107,8 +115,35 @@ impl Portal {
         !cursor.failed && plan.is_some_and(|plan| plan.uses_table(table))
     }
 
+    /// The cursor, for the running statement to take rows from.
+    pub fn resume(&self, runner: &Runner) -> Result<RefMut<'_, Cursor>> {
+        let has_started = self.cursor.try_borrow().is_ok_and(|it| it.is_some());
+        let cursor = self.cursor(runner)?;
+        if let Some(trace) = cursor.trace.as_ref().filter(|_| has_started) {
+            runner.session.totals.resume(&trace.plan, &trace.totals);
+            runner.trace_plan(&trace.plan)?;
+            runner.session.secrets.borrow_mut().resume(&trace.secrets);
+        }
+        Ok(cursor)
+    }
+
+    /// Makes it independent of its transaction and its tables. One that has failed or is running is an error only if it `is_needed`.
+    fn hold_rows(&self, runner: &Runner, is_needed: bool) -> Result<()> {
+        match self.cursor(runner) {
+            Ok(cursor) if cursor.kept.is_some() && cursor.declared.is_none() => return Ok(()),
+            Err(_) if !is_needed => return Ok(()),
+            _ => {}
+        }
+        let hold = || {
+            let mut cursor = self.resume(runner)?;
+            cursor.declared = None;
+            cursor.keep(runner).map(drop)
+        };
+        runner.trace_statement(|| runner.session.totals.in_statement(hold))
+    }
+
     /// The cursor, after starting the statement if that is still to do.
-    pub fn cursor(&self, runner: &Runner) -> Result<RefMut<'_, Cursor>> {
+    fn cursor(&self, runner: &Runner) -> Result<RefMut<'_, Cursor>> {
         let busy = || error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run");
         let mut cursor = self.cursor.try_borrow_mut().map_err(|_| busy())?;
         if cursor.is_none()
@@ -125,7 +160,7 @@ impl Portal {
                 _ => &statement.columns,
             };
             check_columns(told.as_deref(), results.columns())?;
-            *cursor = Some(Cursor::new(results));
+            *cursor = Some(Cursor::new(runner, results));
         }
         RefMut::filter_map(cursor, |cursor| {
             cursor.as_mut().filter(|cursor| !cursor.failed)
@@ -134,14 +169,29 @@ impl Portal {
     }
 }
 
+impl Trace {
+    fn of(runner: &Runner, plan: &Rc<Prepared>) -> Self {
+        Self {
+            plan: Rc::clone(plan),
+            secrets: runner.session.secrets.borrow().open_query(),
+            totals: runner.session.totals.open_query(),
+        }
+    }
+}
+
 impl Cursor {
-    fn new(results: Results) -> Self {
+    /// For `results` that the running statement has just started.
+    fn new(runner: &Runner, results: Results) -> Self {
+        let trace = match &results {
+            Results::Running { plan, .. } => Some(Trace::of(runner, plan)),
+            Results::Listed { .. } => None,
+        };
         Self {
             results,
             passed: None,
             passed_lost: None,
             declared: None,
-            secrecy: Secrecy::default(),
+            trace,
             position: 0,
             exhausted: false,
             failed: false,
@@ -211,17 +261,13 @@ impl Cursor {
                 );
             }
             self.kept_memory = Some(budget);
+            // With what its functions have returned, since they will not run again.
+            self.trace = self.trace.as_ref().map(|it| Trace::of(runner, &it.plan));
             let columns = self.results.columns().unwrap_or_default().to_vec();
             (self.results, self.kept) =
                 (Results::listed(columns, Vec::new(), "SELECT"), Some(rows));
         }
         Ok(self.kept.as_deref().unwrap_or_default())
-    }
-
-    /// Makes it independent of its transaction and its tables.
-    fn hold(&mut self, runner: &Runner) -> Result<()> {
-        self.declared = None;
-        self.keep(runner).map(drop)
     }
 
     /// Moves, and shows `visit` each row that FETCH returns.
@@ -344,8 +390,7 @@ impl Runner {
         let columns = portal.columns.as_ref().map_or(0, Vec::len);
         portal.reserve(self, statement_bytes(Some(&declare.statement), columns))?;
         (portal.hold, portal.scroll) = (declare.hold, declare.scroll);
-        let mut cursor = Cursor::new(self.start_plan(Rc::clone(&plan), inputs.values)?);
-        cursor.secrecy = self.session.secrets.borrow().latest();
+        let mut cursor = Cursor::new(self, self.start_plan(Rc::clone(&plan), inputs.values)?);
         cursor.declared = Some(plan);
         match declare.scroll {
             Some(true) => _ = cursor.keep(self)?,
@@ -360,13 +405,7 @@ impl Runner {
     pub fn fetch(&self, name: &str, direction: FetchDirection, discard: bool) -> Result<Results> {
         let portal = self.session.portal(name, "cursor")?;
         let (mut rows, mut count, mut budget) = (Vec::new(), 0u64, Budget::new(self));
-        let mut cursor = portal.cursor(self)?;
-        if let Some(plan) = &cursor.declared {
-            self.session.totals.note_fetch(plan);
-            self.trace_plan(plan)?;
-        }
-        self.session.secrets.borrow_mut().produce(cursor.secrecy);
-
+        let mut cursor = portal.resume(self)?;
         let mut visit = |row: &[Value]| {
             count += 1;
             if !discard {
@@ -435,7 +474,7 @@ impl Runner {
     pub fn hold_pinned_cursors(&self) -> Result<()> {
         for (_, portal) in self.cursors() {
             if portal.is_pinned.get() {
-                portal.cursor(self)?.hold(self)?;
+                portal.hold_rows(self, true)?;
             }
         }
         Ok(())
@@ -448,9 +487,7 @@ impl Runner {
             .borrow_mut()
             .retain(|_, portal| portal.hold || portal.is_pinned.get());
         for (_, portal) in self.cursors() {
-            if let Ok(mut cursor) = portal.cursor(self) {
-                cursor.hold(self)?;
-            }
+            portal.hold_rows(self, false)?;
         }
         Ok(())
     }

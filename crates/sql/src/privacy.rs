@@ -18,6 +18,7 @@ use siding_tables::{Oid, RowId};
 use siding_values::{Result, Value};
 
 use crate::runner::Runner;
+use crate::settings::Values;
 
 /// Which private values some others may be made of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,7 +66,7 @@ impl Secrecy {
 pub struct Secrets {
     /// No rollback or TRUNCATE clears an entry, so none can be missing for rows that come back.
     temporary_tables: BTreeMap<Oid, Secrecy>,
-    /// By their names in lower case. These are never cleared either.
+    /// By their names in lower case. One stays until a commit finds it empty.
     settings: BTreeMap<String, Secrecy>,
     /// All that the client's statement and its calls have had in reach so far.
     reached: Secrecy,
@@ -108,6 +109,13 @@ struct Statement {
     of_listed_rows: Outlets,
     /// Set for an EXECUTE: its text, and what it has after USING.
     dynamic: Option<(Secrecy, Secrecy)>,
+}
+
+/// What a query's parameters, and the results of its functions so far, have passed on.
+pub struct OpenQuery {
+    result: Secrecy,
+    arguments: BTreeMap<Oid, Secrecy>,
+    reached: Secrecy,
 }
 
 /// Where a statement puts values whose secrecy is known only once it runs.
@@ -202,7 +210,33 @@ impl Secrets {
         }
     }
 
-    /// Takes in that the statement gives values which were traced earlier, as a cursor's were when it was opened.
+    /// For the query that the running statement has traced, if a later one may go on with it.
+    pub fn open_query(&self) -> OpenQuery {
+        let statement = &self.call.statement;
+        OpenQuery {
+            result: statement.result,
+            arguments: statement.arguments.clone(),
+            reached: statement.reached,
+        }
+    }
+
+    /// Takes in that the running statement goes on with such a query.
+    pub fn resume(&mut self, query: &OpenQuery) {
+        self.produce(query.result);
+        self.reached.add(query.reached);
+        self.call.statement.reached.add(query.reached);
+        for (function, secrecy) in &query.arguments {
+            self.call.pass(*function, *secrecy);
+        }
+    }
+
+    /// To be called after a commit, when no rollback can bring back what a setting has had.
+    pub fn forget_empty_settings(&mut self, values: &Values) {
+        let has_text = |name: &str| values.get(name).is_some_and(|it| !it.is_empty());
+        self.settings.retain(|name, _| has_text(name));
+    }
+
+    /// Takes in that the statement gives values which were traced earlier, as a setting's were.
     pub fn produce(&mut self, secrecy: Secrecy) {
         self.reached.add(secrecy);
         self.call.produce(secrecy);

@@ -321,6 +321,12 @@ impl Runner {
                 "transaction read-write mode must be set before any query"
             );
         }
+        if new.isolation != old.isolation && self.in_savepoint.get() {
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction"
+            );
+        }
         if new.isolation() != old.isolation() {
             self.transaction.set_isolation(new.isolation())?;
         }

@@ -28,8 +28,6 @@ pub struct Totals(RefCell<Call>);
 #[derive(Default)]
 struct Call {
     variables: Variables,
-    /// What the variables held earlier. An open cursor may have been given that.
-    overwritten: Variables,
     returned: Columns,
     /// For a BEFORE trigger of an updated row, one for each of its `sum_or_set` columns.
     own_totals: Vec<OwnTotal>,
@@ -54,6 +52,12 @@ struct Statement {
     from_triggers: Columns,
     /// Set for an EXECUTE: its text, and what it has after USING.
     dynamic: Option<(Columns, Variables)>,
+}
+
+/// What a query was given, and what its functions have returned so far.
+pub struct OpenQuery {
+    parameters: Variables,
+    results: BTreeMap<Oid, Columns>,
 }
 
 impl Variables {
@@ -197,11 +201,25 @@ impl Totals {
         self.0.borrow_mut().statement.own_totals = totals;
     }
 
-    /// To be called when a cursor's `plan` goes on.
-    pub fn note_fetch(&self, plan: &Rc<Prepared>) {
+    /// For the latest plan, if a later statement may go on with it.
+    pub fn open_query(&self) -> OpenQuery {
+        let statement = &self.0.borrow().statement;
+        let dynamic = statement.dynamic.as_ref().map(|it| &it.1);
+        OpenQuery {
+            parameters: dynamic.unwrap_or(&statement.parameters).clone(),
+            results: statement.results.clone(),
+        }
+    }
+
+    /// To be called when the running statement goes on with such a `plan`.
+    pub fn resume(&self, plan: &Rc<Prepared>, query: &OpenQuery) {
         self.note_plan(plan);
-        let call = &mut *self.0.borrow_mut();
-        call.statement.parameters.0.extend(&call.overwritten.0);
+        let statement = &mut self.0.borrow_mut().statement;
+        statement.parameters.clone_from(&query.parameters);
+        for (function, columns) in &query.results {
+            let results = statement.results.entry(*function).or_default();
+            results.extend(columns);
+        }
     }
 
     /// Whether what the running plan assigns to `column` may be made of that column's total.
@@ -306,8 +324,7 @@ impl Totals {
         let call = &mut *self.0.borrow_mut();
         let columns = call.latest(output);
         let is_replaced = |it: &(usize, _, _)| it.0 == slot && (field.is_none() || it.1 == field);
-        let replaced = call.variables.0.extract_if(.., is_replaced);
-        call.overwritten.0.extend(replaced);
+        call.variables.0.retain(|it| !is_replaced(it));
         call.variables.add(slot, field, columns);
         call.assign_own_totals((slot, field), output);
     }

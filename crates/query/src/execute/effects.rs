@@ -820,6 +820,16 @@ impl Loader {
 
     /// Inserts one row, given as a value of the right type for each of the columns, and leaves `values` empty.
     pub fn insert(&mut self, host: &dyn Host, values: &mut Vec<Value>) -> Result<()> {
+        self.insert_if(host, values, None)
+    }
+
+    /// The same, unless the whole row, with its defaults, fails a `condition`.
+    pub fn insert_if(
+        &mut self,
+        host: &dyn Host,
+        values: &mut Vec<Value>,
+        condition: Option<&Expr>,
+    ) -> Result<()> {
         self.columns
             .iter()
             .zip(values.drain(..))
@@ -827,7 +837,8 @@ impl Loader {
         for (position, default) in &self.defaults {
             self.row[*position] = default.eval(&[], host)?;
         }
-        if self.writer.before(host, &mut self.row)? {
+        let is_wanted = condition.map_or(Ok(true), |it| it.test(&self.row, host))?;
+        if is_wanted && self.writer.before(host, &mut self.row)? {
             self.effects
                 .insert(host, &self.writer, &[], &mut self.row)?;
             self.count += 1;

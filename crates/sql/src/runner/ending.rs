@@ -1,8 +1,10 @@
 //! Savepoints, commit and rollback, which take the settings, cursors and effects along with the tables.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use siding_syntax::ast::OnCommit;
+use siding_tables::Oid;
 use siding_values::{Result, SqlState, bail};
 
 use super::Runner;
@@ -135,7 +137,7 @@ impl Runner {
             }
         }
         self.relay_warnings();
-        self.clear_temporary_tables()?;
+        let on_commit = self.clear_temporary_tables()?;
         self.require_lasting_dependencies()?;
         self.choose_priority()?;
         self.current_snapshot.take();
@@ -152,9 +154,10 @@ impl Runner {
         };
         self.relay_warnings();
         self.first_portal.set(u64::MAX);
-        self.session
-            .values
-            .replace(Rc::clone(&self.lasting_values.borrow()));
+        let (session, values) = (&self.session, Rc::clone(&self.lasting_values.borrow()));
+        session.secrets.borrow_mut().forget_empty_settings(&values);
+        session.values.replace(values);
+        session.on_commit.replace(on_commit);
         self.apply_effects();
         if !events.is_empty() {
             self.engine().network.note_stored_events(&events);
@@ -162,27 +165,31 @@ impl Runner {
         outcome
     }
 
-    fn clear_temporary_tables(&self) -> Result<()> {
-        let mut tables = self.session.on_commit.borrow_mut();
+    /// Gives the actions of the tables that the transaction has not dropped. If the commit fails, the others come back.
+    fn clear_temporary_tables(&self) -> Result<BTreeMap<Oid, OnCommit>> {
+        let mut tables = self.session.on_commit.borrow().clone();
         tables.retain(|table, _| self.catalog().table(*table).is_some());
         let keeps_rows = |table| tables.get(&table) != Some(&OnCommit::DeleteRows);
-        tables.iter().try_for_each(|(&table, action)| match action {
-            OnCommit::PreserveRows => Ok(()),
-            OnCommit::DeleteRows
-                if self
-                    .catalog()
-                    .references_to(table)
-                    .iter()
-                    .any(|key| keeps_rows(key.table)) =>
-            {
-                bail!(
-                    FEATURE_NOT_SUPPORTED,
-                    "unsupported ON COMMIT and foreign key combination"
-                )
-            }
-            OnCommit::DeleteRows => self.transaction.truncate(table),
-            OnCommit::Drop => self.drop_quietly(vec![table]),
-        })
+        tables
+            .iter()
+            .try_for_each(|(&table, action)| match action {
+                OnCommit::PreserveRows => Ok(()),
+                OnCommit::DeleteRows
+                    if self
+                        .catalog()
+                        .references_to(table)
+                        .iter()
+                        .any(|key| keeps_rows(key.table)) =>
+                {
+                    bail!(
+                        FEATURE_NOT_SUPPORTED,
+                        "unsupported ON COMMIT and foreign key combination"
+                    )
+                }
+                OnCommit::DeleteRows => self.transaction.truncate(table),
+                OnCommit::Drop => self.drop_quietly(vec![table]),
+            })?;
+        Ok(tables)
     }
 }
 

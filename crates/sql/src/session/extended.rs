@@ -136,7 +136,7 @@ impl Session {
             })?;
             // A query sees the data as of Bind. Only a named portal can be left while another statement runs.
             if !portal.is_empty() && matches!(prepared.tree, Some(ast::Statement::Data(DataStatement::Query(_)))) {
-                bound.cursor(session.runner()?)?;
+                bound.resume(session.runner()?)?;
             }
             session.state.keep_portal(portal, bound)
         })
@@ -205,7 +205,7 @@ impl Session {
 
     fn send_rows(&mut self, portal: &Portal, max_rows: u64, client: &mut dyn Client) -> Result<()> {
         let runner = self.runner.as_ref().expect("a statement has started");
-        let mut cursor = portal.cursor(runner)?;
+        let mut cursor = portal.resume(runner)?;
         cursor.check_not_done()?;
         let mut sent = 0;
         while let Some((row, columns)) = cursor.next(runner)? {
