@@ -39,10 +39,9 @@ def in_parts(node, sql):
 
 def by_held_cursor(node, sql):
     try:
-        with connect(node.port) as conn, conn.cursor("rows", withhold=True) as cursor:
-            with conn.transaction():
-                cursor.execute(sql)
-            cursor.fetchall()
+        with connect(node.port) as conn:
+            for statement in "BEGIN", f"DECLARE held CURSOR WITH HOLD FOR {sql}", "COMMIT", "FETCH ALL held":
+                conn.execute(statement)
     except psycopg.Error as error:
         return error.sqlstate
 

@@ -28,13 +28,11 @@ def export_across(f, closes, opens):
         f.expect(last.returncode != 0 or got == wanted, f"export: {(last.stdout + last.stderr).strip()[-70:]!r}, with {got} for {wanted}")
 
 
-@expected_failure
 @case("wrong", "GRANT-1")
 def export_catches_up_once_a_revoked_select_is_granted_again(f):
     export_across(f, ["REVOKE SELECT ON jobs FROM copier"], ["GRANT SELECT ON jobs TO copier"])
 
 
-@expected_failure
 @case("wrong", "GRANT-1")
 def export_catches_up_once_its_login_passes_a_new_policy(f):
     export_across(f, ["ALTER TABLE jobs ENABLE ROW LEVEL SECURITY"], ["ALTER ROLE copier BYPASSRLS"])

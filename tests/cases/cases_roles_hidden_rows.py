@@ -26,7 +26,6 @@ def read_through_a_materialized_view(f, on_tablet):
         f.expect("secret" not in told, f"hidden: a function was given {told}")
 
 
-@expected_failure
 @case("hole", "GRANT-4")
 def materialized_view_on_a_tablet_shows_no_row_that_it_leaves_out(f):
     read_through_a_materialized_view(f, True)
@@ -70,7 +69,6 @@ def row_behind_a_new_policy(f, priority):
     f.expect((got := as_role(tablet, "ann", "SELECT note FROM jobs")) == [], f"hidden: the row has come without its table's policy, and the login reads {got}")
 
 
-@expected_failure
 @case("hole", "GRANT-15")
 def urgent_row_does_not_show_before_the_policy_that_hides_it(f):
     row_behind_a_new_policy(f, "urgent")

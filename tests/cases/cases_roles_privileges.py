@@ -45,7 +45,6 @@ def events_after(f, allows, *disables):
         f.expect(word in str(new) or "security" in str(new), f"recorded: {statements} gave {new}")
 
 
-@expected_failure
 @case("promise", "GRANT-14")
 def events_name_a_label_on_a_role_and_row_security_beside_another_change(f):
     events_after(f, "SECURITY LABEL FOR siding ON ROLE app IS 'on tablets'", "ALTER TABLE jobs DISABLE ROW LEVEL SECURITY, ADD grade int")

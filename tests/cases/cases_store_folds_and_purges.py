@@ -48,7 +48,6 @@ def erase_beside_an_absent_tablet(f, leave):
     f.expect(not holders(), f"erased-later: the tablet is back and in sync, and the value is still in {holders()}")
 
 
-@expected_failure
 @case("hole", "STRATA-6")
 def vacuum_full_keeps_a_value_if_some_tablet_has_just_lost_its_link(f):
     """The value is of a scope that the tablet does not hold."""

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use postgres::error::SqlState;
 use postgres::fallible_iterator::FallibleIterator;
 use postgres::{CopyOutReader, GenericClient, Transaction};
@@ -52,6 +52,23 @@ pub(crate) fn position(depot: &mut impl GenericClient) -> Result<String> {
 pub(crate) fn tables(depot: &mut impl GenericClient) -> Result<Vec<Table>> {
     let rows = depot.query(TABLES, &[])?;
     Ok(rows.iter().map(Table::from_row).collect::<Result<_, _>>()?)
+}
+
+/// Fails if the login may not read one of the `tables`, whose changes the feed would then leave out.
+pub(crate) fn check_readable(snapshot: &mut Transaction, tables: &[Table]) -> Result<()> {
+    let query = "
+        SELECT oid FROM pg_class WHERE relkind = 'r'
+        AND NOT (has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))";
+    for row in snapshot.query(query, &[])? {
+        let oid: u32 = row.try_get(0)?;
+        if let Some(table) = tables.iter().find(|it| it.oid == oid) {
+            // The depot's own error says that trying again cannot help.
+            let refused =
+                snapshot.batch_execute(&format!("SELECT * FROM {} LIMIT 0", table.sql_name()));
+            refused.with_context(|| format!("could not read {}", table.label()))?;
+        }
+    }
+    Ok(())
 }
 
 /// The context of an error of [`copy_out`] that a change of the schema would explain.

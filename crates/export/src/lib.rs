@@ -104,6 +104,7 @@ impl Export {
             return Ok(Round::Overtaken);
         }
 
+        depot::check_readable(&mut snapshot, &self.tables)?;
         let has_money = |table: &&Table| table.types.iter().any(|it| it.starts_with("money"));
         if !self.has_cents
             && let Some(table) = self.tables.iter().find(has_money)

@@ -369,6 +369,7 @@ impl Network {
 
     /// Lets go of the replaced values that are kept for peers, so that a purge of the store erases them.
     pub fn forget_replaced_values(&self) -> Result<()> {
+        crate::peer::old_snapshots::give_up(&self.node);
         Ok(self.node.replica.forget_parcels()?)
     }
 

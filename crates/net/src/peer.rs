@@ -11,6 +11,7 @@ pub(crate) mod discovery;
 pub(crate) mod fallback;
 mod herald;
 pub(crate) mod holders;
+pub(crate) mod old_snapshots;
 pub(crate) mod pace;
 pub(crate) mod parcels;
 pub(crate) mod partners;

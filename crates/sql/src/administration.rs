@@ -9,6 +9,7 @@ mod conflicts;
 mod duplicates;
 mod events;
 mod features;
+mod feed;
 mod history;
 mod invites;
 mod labels;
@@ -50,6 +51,7 @@ const ALL_SCOPES: &str = "[0:0]={everything}";
 pub fn declare(library: &mut Library) {
     duplicates::declare(library);
     features::declare(library);
+    feed::declare(library);
     history::declare(library);
     invites::declare(library);
     lost_updates::declare(library);

@@ -145,7 +145,8 @@ impl Binder<'_> {
             schema: table.schema,
             name: table.name.clone(),
             query,
-            options: Vec::new(),
+            // The reader's conditions must see only the rows that a depot would have stored.
+            options: vec![("security_barrier".into(), "true".into())],
             is_partition: false,
         }))
     }

@@ -1,13 +1,13 @@
-//! `siding.history`, and what rests on it: undo, the feed, and who last wrote a row.
+//! `siding.history`, and what rests on it: undo, and who last wrote a row.
 //!
-//! The history and the feed can be far larger than the memory, and so are read as the query goes.
+//! The history can be far larger than the memory, and so is read as the query goes.
 
 use siding_query::{VirtualCursor, VirtualRead};
-use siding_store::{FeedPosition, HistorySearch};
+use siding_store::HistorySearch;
 use siding_tables::{
     HistoryRow, LastWrite, RowId, Snapshot, Undo, parse_transaction_id, unknown_transaction,
 };
-use siding_values::{Call, Library, Result, Rows, Value, bail, timestamp_from_unix_micros};
+use siding_values::{Call, Library, Result, Value, timestamp_from_unix_micros};
 
 use super::relations::count;
 use super::{administrator, row_argument, row_id};
@@ -38,20 +38,6 @@ pub(super) fn declare(library: &mut Library) {
             take_back(call, |it| it.undelete())
         })
         .volatile()
-        .accepts_null();
-    library
-        .scalar("siding.feed_position() -> text", |call| {
-            let snapshot = runner(call)?.statement_snapshot();
-            Ok(snapshot.feed_position()?.to_string().into())
-        })
-        .stable();
-    let columns = "position text, table_name text, row_id uuid, row_data jsonb";
-    library
-        .set(
-            &format!("siding.changes(after text) -> ({columns})"),
-            changes,
-        )
-        .stable()
         .accepts_null();
     // The hidden columns are calls of these.
     let row = "row_id uuid, table_name regclass, is_returned bool";
@@ -122,40 +108,6 @@ fn take_back(call: &Call, how: fn(Undo) -> Result<u64>) -> Result<Value> {
     runner.transaction.hold_schema()?;
     let transaction = parse_transaction_id(id).ok_or_else(|| unknown_transaction(id))?;
     how(Undo::new(&runner.transaction, transaction, call.context)?).map(count)
-}
-
-fn changes(call: &Call) -> Result<Rows> {
-    let runner = runner(call)?;
-    // No rows would pass for no changes.
-    let Some(after) = call.value(0).as_str() else {
-        bail!(
-            NULL_VALUE_NOT_ALLOWED,
-            "argument \"after\" of siding.changes() cannot be null"
-        );
-    };
-    let Some(after) = FeedPosition::parse(after) else {
-        bail!(
-            INVALID_PARAMETER_VALUE,
-            "\"{after}\" is not a position that siding.feed_position() gives"
-        );
-    };
-    let snapshot = runner.statement_snapshot();
-    let position = Value::from(snapshot.feed_position()?.to_string());
-    let mut feed = snapshot.changes(after)?;
-    let (authority, catalog) = (runner.authority(), runner.catalog());
-    feed.limit_to(|table| authority.sight_of(table, &catalog));
-    for table in feed.tables_with_rows() {
-        runner.trace_listed_row(table, false)?;
-    }
-    let ty = call.result.clone();
-    Ok(Box::new(feed.into_rows().map(move |row| {
-        let row = row?;
-        let (table, id) = (row.table_name.into(), row.row_id.map(row_id).into());
-        Ok(Value::record(
-            ty.clone(),
-            vec![position.clone(), table, id, row.row_data],
-        ))
-    })))
 }
 
 fn last_write(call: &Call, read: fn(&LastWrite) -> Result<Value>) -> Result<Value> {

@@ -25,10 +25,13 @@ impl Runner {
                 .into_iter()
                 .flatten(),
         );
-        // Such as turning row-level security on.
+        let sets_row_security = |action: &ast::TableAction| {
+            use ast::TableAction::{ForceRowSecurity, RowSecurity};
+            matches!(action, RowSecurity(_) | ForceRowSecurity(_))
+        };
         if has_rights
-            && details.is_empty()
             && let Written::AlterTable(alter) = statement
+            && (details.is_empty() || alter.actions.iter().any(sets_row_security))
             && !self.names_temporary_relation(&alter.name)
         {
             details.push(format!("rights on table {}", alter.name));
@@ -57,6 +60,14 @@ impl Runner {
                 ..
             } => {
                 format!("role {new_name} (was role {name})")
+            }
+            Written::SecurityLabel {
+                object: ast::Object::Role(name),
+                label,
+                ..
+            } => {
+                let verb = if label.is_some() { "is" } else { "is not" };
+                format!("role {name} {verb} allowed on tablets")
             }
             Written::DropRole { roles, .. } => format!("role {}", names(roles)),
             Written::GrantRole {

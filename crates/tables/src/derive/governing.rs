@@ -1,9 +1,12 @@
 //! Which definitions the rows of an urgent transaction must not pass: all but those that are shown not to matter to their table.
 //! Dropped ones count too, since a node that lacks the drop still enforces them.
 
+use siding_store::RowKey;
 use siding_values::Type;
 
 use crate::schema::catalog::{Catalog, Definition, Oid, Table};
+use crate::schema::rights::Subject;
+use crate::schema::rights::stored::subject_in;
 
 /// Whether some version of the object `oid` may decide how the rows of `table` are read, or which of them are allowed.
 pub(super) fn may_govern(catalog: &Catalog, oid: Oid, table: &Table) -> bool {
@@ -16,6 +19,7 @@ pub(super) fn may_govern(catalog: &Catalog, oid: Oid, table: &Table) -> bool {
         let mut types = table.columns.iter().map(|column| column.data_type.oid());
         table.layout.calls_functions() || types.any(|oid| Type::from_oid(oid).is_none())
     };
+    let has_policy = || catalog.policies().any(|it| it.table == table.oid);
     let Some(definition) = catalog.objects.any(oid) else {
         return true;
     };
@@ -29,18 +33,29 @@ pub(super) fn may_govern(catalog: &Catalog, oid: Oid, table: &Table) -> bool {
         Definition::Column(column) => column.table == table.oid,
         Definition::Index(index) => index.table == table.oid && index.forbids_collisions(),
         Definition::Constraint(it) => it.table == table.oid || refers_to_table(definition),
-        Definition::Enum(_)
-        | Definition::Domain(_)
-        | Definition::Composite(_)
-        | Definition::Function(_) => uses_own_code(),
+        Definition::Enum(_) | Definition::Domain(_) | Definition::Composite(_) => uses_own_code(),
+        Definition::Policy(policy) => policy.table == table.oid,
+        // A policy may use these.
+        Definition::Function(_) => uses_own_code() || has_policy(),
+        Definition::View(_) => has_policy(),
         Definition::Schema(_) => oid == table.schema,
         Definition::Extension(_) | Definition::Collation(_) => true,
         // These act only where a statement runs.
         Definition::Trigger(_)
         | Definition::Sequence(_)
-        | Definition::View(_)
-        | Definition::Policy(_)
         | Definition::Comment(_)
         | Definition::Setting(_) => false,
+    }
+}
+
+/// Whether a row of the schema has rights that may keep somebody from the rows of `table`.
+pub(super) fn may_limit_readers(catalog: &Catalog, row: RowKey, table: &Table) -> bool {
+    match subject_in(row) {
+        // A view or a function can show the table's rows, and another table cannot.
+        Some(Subject::Object(oid)) if oid != table.oid => !matches!(
+            catalog.objects.any(oid),
+            Some(Definition::Table(_) | Definition::Sequence(_))
+        ),
+        subject => subject.is_some(),
     }
 }

@@ -112,6 +112,13 @@ pub enum FeedSight {
 }
 
 impl Feed {
+    /// Has the reader copy these tables again.
+    pub fn ask_for_copies(&mut self, tables: impl Iterator<Item = Oid>) {
+        let catalog = self.snapshot.catalog();
+        let present = tables.filter(|it| catalog.table(*it).is_some());
+        self.tables.extend(present.map(|it| (it, None)));
+    }
+
     pub fn limit_to(&mut self, sight: impl Fn(Oid) -> FeedSight) {
         self.tables.retain(|table, rows| match sight(*table) {
             FeedSight::Everything => true,

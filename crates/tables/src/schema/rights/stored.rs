@@ -65,6 +65,11 @@ fn subject_of(row: RowId) -> Subject {
     }
 }
 
+/// `None` unless the row has facts.
+pub(crate) fn subject_in(key: RowKey) -> Option<Subject> {
+    (key.table == FACTS).then(|| subject_of(key.row))
+}
+
 impl RightsChange {
     /// States a fact, in the place of whatever `seen` has on its topic. No topic may be stated twice.
     pub fn state(&mut self, fact: Fact, seen: &Rights) {
