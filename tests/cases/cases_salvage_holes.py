@@ -44,7 +44,6 @@ def hands_over_to_a_salvaged_depot(f, change):
     comes_to(f, "kept: the tablet had them all, and has dropped them", depot, WORK, ALL_WORK, 20)
 
 
-@expected_failure
 @case("loss", "CREW-10")
 def hand_over_returns_the_rows_that_a_depot_has_lost_although_it_has_collected_another(f):
     hands_over_to_a_salvaged_depot(f, "DELETE FROM jobs")

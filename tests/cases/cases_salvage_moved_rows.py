@@ -1,6 +1,6 @@
 """Rows that move, or are deleted, beside a salvage."""
 from cases_salvage_warnings import COUNT, ROWS, lose_some_rows, reconnects
-from rig import LAN, Profile, answer, case, errors, expected_failure, listed, until
+from rig import LAN, Profile, answer, case, errors, listed, until
 from steps_store import READINGS, comes_back, flip, insert, log, salvage, spoil_rows
 from steps_sync import DEFECTS, back_up, leave, listening, restore
 
@@ -67,7 +67,6 @@ def salvage_beside_a_late_update(f, moves=True, has_narrow_tablet=True, moves_al
         f.expect(lists(node, "cracked rail"), f"kept: {node.name} no longer lists the update that the delete never saw: {listed(node)}")
 
 
-@expected_failure
 @case("loss", "DESIGN-1")
 def salvage_keeps_the_listed_late_update_of_a_moved_row(f):
     """STORE-408 on real nodes, with one salvage and no collection."""
@@ -121,7 +120,6 @@ def mend_from_a_stale_depot(f, moves):
         f.expect(not shows_9(node), f"stays-deleted: {node.name} shows {shows_9(node)}")
 
 
-@expected_failure
 @case("wrong", "DESIGN-2")
 def mending_from_a_depot_that_has_moved_a_collected_row_leaves_it_deleted(f):
     """STORE-409 on real nodes."""
@@ -159,7 +157,6 @@ def salvage_alone_and_meet_a_stale_depot(f, moves):
         f.expect(not shows_9(node), f"stays-deleted: {node.name} shows {shows_9(node)}")
 
 
-@expected_failure
 @case("wrong", "DESIGN-6")
 def salvaged_tablet_deletes_anew_a_collected_row_that_a_restored_depot_has_moved(f):
     salvage_alone_and_meet_a_stale_depot(f, moves=True)
@@ -219,7 +216,6 @@ def delete_meets_a_hole_in_the_depot(f, moves=True, is_delete_first=False):
     f.expect(until(lambda: depot.one(COUNT) == ROWS - 1, 30), f"mended: the depot has {depot.one(COUNT)} rows")
 
 
-@expected_failure
 @case("loss", "DESIGN-3")
 def late_update_is_listed_if_its_row_moves_while_the_depot_has_a_hole_there(f):
     delete_meets_a_hole_in_the_depot(f)
@@ -254,7 +250,6 @@ def update_meets_a_hole_in_the_depot(f, dismisses):
         f.expect(answer(node, row) == [("1",)], f"kept: {node.name} has {answer(node, row)}, {node.one(COUNT)} rows, and lists {answer(node, f'SELECT row_data {late}')}")
 
 
-@expected_failure
 @case("loss", "DESIGN-7")
 def dismissal_on_a_salvaged_depot_deletes_no_living_row(f):
     update_meets_a_hole_in_the_depot(f, dismisses=True)
@@ -284,7 +279,6 @@ def revoke_the_author_of_lost_writes(f, is_lane_known):
     f.expect(until(lambda: office.one(COUNT) == left, 60), f"arrives: it has {answer(office, COUNT)} of {left}; {errors(office)}")
 
 
-@expected_failure
 @case("stuck", "DESIGN-5")
 def full_depot_does_not_wait_for_a_revoked_author_whose_lane_it_has_never_had(f):
     """Known, and until now without a test."""

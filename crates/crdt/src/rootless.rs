@@ -2,13 +2,15 @@
 //!
 //! Such a row [lacks its root](Document::has_root), and that alone makes it deleted. The mark adds two things. A move
 //! copies the root and every value to the new scope, so nodes that hold only that scope must be told that the real root
-//! is gone. And it has digests of the writes that the delete saw, so that only the late ones are listed.
+//! is gone. And it has digests of the writes that the delete saw, so that only the late ones are listed. A node that had the row
+//! is a *witness* of those. One that merely lacks them has *inferred* it, and its word may hide a value but never erase one.
 //!
 //! Nothing is erased, because the root may only have been lost on one node. Whoever has the row alive then takes the mark
 //! back. That node may only be behind, though, and lose its own root to a later live set. It then says so in the next *round*.
 //! So the last word is a take-back if any node keeps the root, and an epitaph if none does.
 
 use crate::document::location::Location;
+use crate::document::seen::SeenWrites;
 use crate::document::{Cell, CellValue, Document};
 use crate::ids::{ColumnId, ScopeId, WriterId};
 use crate::stamp::{Dot, HybridTimestamp, Version};
@@ -75,11 +77,11 @@ impl Word {
 
 /// `scope` is that of the insert.
 fn mark(scope: ScopeId, word: Word, digests: CellValue) -> Cell {
-    // Of two nodes that had the row, the one that knows more writes wins. See `join_epitaphs`.
-    let rank = if matches!(word, Word::Known { .. }) {
-        digests.len()
-    } else {
-        0
+    // Of two nodes that say the same word, the one that knows more writes wins. See `join_epitaphs`.
+    let rank = match word {
+        Word::Inferred => digests.len() + 1,
+        Word::Known { .. } => digests.len(),
+        Word::TakenBack { .. } => 0,
     };
     let version = Version {
         time: HybridTimestamp::at(word.micros()),
@@ -190,15 +192,6 @@ pub fn extend_epitaph(document: &Document, ended: &[Version]) -> Option<Cell> {
     (all.len() > known.len()).then(|| mark(scope, Word::known_after(&[document]), all))
 }
 
-/// Adds the `ended` writes to a mark that has been [inferred](word_on_root), and says whether it lacked any.
-pub fn add_digests(mark: &mut Cell, ended: &[Version]) -> bool {
-    assert_eq!(Word::of(mark), Some(Word::Inferred), "any other has a rank");
-    let digests = Vec::from_iter(ended.iter().flat_map(|version| version.digest()));
-    let before = mark.value.len();
-    mark.value = union(&mark.value, &digests);
-    mark.value.len() > before
-}
-
 fn known_digests(document: &Document) -> Option<&[u8]> {
     let digests = document.value(ColumnId::ROOTLESS)?;
     has_epitaph(document).then_some(digests)
@@ -219,38 +212,76 @@ pub fn has_epitaph(document: &Document) -> bool {
     matches!(Word::on(document), Some(Word::Known { .. }))
 }
 
-/// The mark that a row which has moved needs, if any. Only one in the scope of the insert is taken back, because that
-/// nearly always comes with any live set that would take the root away. After a salvage it may come first.
-pub fn word_on_root(document: &Document) -> Option<Cell> {
-    // The delete says all that a mark could, and knows better which writes it saw.
+/// Whether `cell` is the mark of a node that never had the row's root, and so is no witness of its delete.
+pub fn is_inferred(cell: &Cell) -> bool {
+    cell.column == ColumnId::ROOTLESS && Word::of(cell) == Some(Word::Inferred)
+}
+
+/// Whether `cell` is a mark that 0.7.0 or an earlier release has inferred. Those took for collected whatever a salvage had lost.
+fn is_guess(cell: &Cell) -> bool {
+    is_inferred(cell) && cell.version.author == WriterId(0)
+}
+
+/// [`Document::was_seen_by_delete`] on the word of the delete itself, or of a node that had the row. Nothing less may erase a value.
+pub fn was_seen_by_witness(document: &Document, cell: &Cell) -> bool {
+    let is_inferred = document.cell(ColumnId::ROOTLESS).is_some_and(is_inferred);
+    let names_it = |list| SeenWrites::of(list).contains_source_of(cell);
+    document.was_seen_by_delete(cell)
+        && (!is_inferred || document.value(ColumnId::DELETED).is_some_and(names_it))
+}
+
+/// The scope of the insert and its version, unless the row has a delete. That says all that a mark could.
+fn birth_of_undeleted(document: &Document) -> Option<(ScopeId, Version)> {
     if document.cell(ColumnId::DELETED).is_some() {
         return None;
     }
-    let birthplace = Location::decode(document.value(ColumnId::LOCATION)?)?.scope;
-    match (
-        document.cell_in(birthplace, ColumnId::LOCATION),
-        document.cell_in(birthplace, ColumnId::ROOTLESS),
-    ) {
-        (None, None) if document.cells().iter().any(|cell| cell.scope == birthplace) => Some(mark(
-            birthplace,
-            Word::Inferred,
-            mere_copies(document).digests(),
-        )),
-        (Some(_), Some(word)) if !word.erased && !document.is_deleted() => {
-            let round = Word::open_round(Word::of(word));
-            Some(mark(
-                birthplace,
-                Word::TakenBack { round },
-                CellValue::new(),
-            ))
-        }
-        _ => None,
+    let root = document.cell(ColumnId::LOCATION)?;
+    Some((Location::decode(&root.value)?.scope, root.version))
+}
+
+/// If a row that has moved lacks its root, and no more than a guess says so: the scope of its insert, and that write.
+pub fn missing_root(document: &Document) -> Option<(ScopeId, Version)> {
+    let (birthplace, insert) = birth_of_undeleted(document)?;
+    let is_missing = document.has_fragment(birthplace)
+        && document.cell_in(birthplace, ColumnId::LOCATION).is_none()
+        && (document.cell_in(birthplace, ColumnId::ROOTLESS)).is_none_or(is_guess);
+    is_missing.then_some((birthplace, insert))
+}
+
+/// What tells the holders of `scope` that a row's root is gone, and that the writes `gone` have been collected with it.
+pub fn inferred_mark(scope: ScopeId, gone: &[Version]) -> Cell {
+    let digests = Vec::from_iter(gone.iter().flat_map(|version| version.digest()));
+    mark(scope, Word::Inferred, union(&digests, &[]))
+}
+
+/// Marks that replace an earlier release's guesses. They name only the insert, which every delete has seen.
+pub fn corrections_of_guesses(document: &Document) -> Vec<Cell> {
+    let insert = document.cell(ColumnId::LOCATION).map(|root| root.version);
+    let guesses = document.cells().iter().filter(|cell| is_guess(cell));
+    let corrections = guesses.map(|guess| inferred_mark(guess.scope, insert.as_slice()));
+    corrections.collect()
+}
+
+/// What takes back the mark of a row that is alive here. Only one in the scope of the insert is taken back, because that
+/// nearly always comes with any live set that would take the root away.
+pub fn take_back(document: &Document) -> Option<Cell> {
+    let (birthplace, _) = birth_of_undeleted(document)?;
+    document.cell_in(birthplace, ColumnId::LOCATION)?;
+    let word = document.cell_in(birthplace, ColumnId::ROOTLESS)?;
+    if word.erased || document.is_deleted() {
+        return None;
     }
+    let round = Word::open_round(Word::of(word));
+    Some(mark(
+        birthplace,
+        Word::TakenBack { round },
+        CellValue::new(),
+    ))
 }
 
 /// The writes that are here only as a move's copies, so that their originals were collected. If the row has been in a scope
 /// that this node lacks, an original could be there, and only the insert is certain.
-fn mere_copies(document: &Document) -> Document {
+pub fn mere_copies(document: &Document) -> Document {
     let cells = document.cells();
     let has_scope = |link: &Cell| {
         cells

@@ -24,6 +24,8 @@ pub struct Options {
     pub clock: Arc<dyn Fn() -> u64 + Send + Sync>,
     /// For simulations: makes keys and writers from this rather than at random. It must differ at every opening.
     pub seed: Option<u64>,
+    /// For simulations that damage files: without compaction, no thread's timing decides what a file has.
+    pub compacts: bool,
     /// The [secret](crate::NodeKey::secret) of the key for a new store, if it is to stand in for an old one.
     pub key: Option<[u8; 32]>,
 }
@@ -43,6 +45,7 @@ impl Default for Options {
             cut_bytes: None,
             clock: Arc::new(system_clock),
             seed: None,
+            compacts: true,
             key: None,
         }
     }

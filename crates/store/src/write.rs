@@ -32,3 +32,4 @@ pub(crate) mod rewrite;
 mod round;
 mod settle;
 pub(crate) mod staged;
+mod witnesses;

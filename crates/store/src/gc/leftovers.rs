@@ -14,13 +14,14 @@
 use std::collections::BTreeSet;
 
 use siding_crdt::provenance::needs_no_link;
-use siding_crdt::rootless::{add_digests, extend_epitaph, has_epitaph, word_on_root};
+use siding_crdt::rootless::{extend_epitaph, has_epitaph, was_seen_by_witness};
 use siding_crdt::{
     Cell, ColumnId, Document, Dot, Location, RowKey, ScopeId, ScopeSet, ScopeTag, SeenWrites,
     TableId, Version,
 };
 use siding_disk::Result;
 
+use crate::gc::absence::has_had_write;
 use crate::gc::live_set::LiveSet;
 use crate::read::snapshot::Snapshot;
 
@@ -36,15 +37,6 @@ pub(crate) fn end_leftovers(
     }
     let is_deleted = row.cell(ColumnId::DELETED).is_some();
     if !is_deleted && !has_epitaph(row) {
-        // The mover may have lost the old scope, and then no node that had the row will ever say more.
-        if let Some(mut mark) =
-            word_on_root(row).filter(|it| !it.erased && holdings.contains(it.scope))
-        {
-            let ended = ended_in(snapshot, live_sets, (key, row), mark.scope)?;
-            if row.location().is_some() && add_digests(&mut mark, &ended) {
-                row.join_cell(mark);
-            }
-        }
         return Ok(());
     }
     let mut ended = Vec::new();
@@ -66,20 +58,15 @@ pub(crate) fn end_leftovers(
 }
 
 /// The transactions whose edits of the row have come in `scope`, and of which only copies are left.
-fn ended_in(
+pub(super) fn ended_in(
     snapshot: &Snapshot,
     live_sets: &[LiveSet],
     (key, row): (RowKey, &Document),
     scope: ScopeId,
 ) -> Result<Vec<Version>> {
-    let (holes, mut ended) = (snapshot.holes(scope)?, Vec::new());
+    let mut ended = Vec::new();
     for version in copies_without_original(key, row, scope) {
-        let head = snapshot.head(scope, version.author)?;
-        let is_arriving = |it: &LiveSet| it.scope() == scope && it.covers(version);
-        let has_come =
-            head.is_some_and(|it| it.covers(version)) || live_sets.iter().any(is_arriving);
-        let may_be_lost = holes.ranges_of((scope, version.author)).next().is_some();
-        if has_come && !may_be_lost {
+        if has_had_write(snapshot, live_sets, scope, version)? {
             ended.push(version);
         }
     }
@@ -149,7 +136,7 @@ fn erasures(row: &Document, ended: &[Version], key_columns: &[ColumnId]) -> Vec<
                 .cells()
                 .iter()
                 .filter(|it| it.column == ColumnId::DELETED);
-            row.was_seen_by_delete(cell)
+            was_seen_by_witness(row, cell)
                 || (!row.has_root() && deletes.any(|it| SeenWrites::of(&it.value).contains(cell)))
         };
         // Nothing carries marks between the fragments of a row that has no location.

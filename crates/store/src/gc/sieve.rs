@@ -10,12 +10,14 @@ use siding_crdt::provenance::{is_forged, unsigned_link};
 use siding_crdt::rootless::{epitaph, has_epitaph, join_epitaphs};
 use siding_crdt::tombstone::is_tombstone_in;
 use siding_crdt::{
-    Cell, ColumnId, Document, Dot, Horizon, Location, RowKey, ScopeId, ScopeSet, Seq, TableId,
-    Version, WriterId, marks,
+    Cell, ColumnId, Document, Dot, DotSet, Horizon, Location, RowKey, ScopeId, ScopeSet, Seq,
+    TableId, Version, WriterId, marks,
 };
-use siding_disk::Result;
+use siding_disk::{Error, Result};
 
+use crate::gc::absence::{has_had_write, may_have_collected};
 use crate::gc::ahead::NeededMarks;
+use crate::gc::anew::delete_anew;
 use crate::gc::deaths::{self};
 use crate::gc::last_writes;
 use crate::item_room::{displace_overfull, fit_in_one_item, make_room};
@@ -37,6 +39,8 @@ pub(crate) struct Sieve<'a> {
     drafted_at: Option<&'a Snapshot>,
     /// The position and horizon of each head that was looked up.
     heads: foldhash::HashMap<(ScopeId, WriterId), (Seq, Horizon)>,
+    /// Those of each scope that was looked up. `None` if they cannot be read.
+    holes: foldhash::HashMap<ScopeId, Option<DotSet>>,
     /// What this node has collected itself, once that has been read.
     note: Option<Arc<CollectedPlaces>>,
     needed_marks: NeededMarks,
@@ -57,6 +61,7 @@ impl<'a> Sieve<'a> {
             open_since: mends.filter(|sequence| last_collection <= *sequence),
             drafted_at: drafted_at.filter(|then| then.sequence() < last_collection),
             heads: Default::default(),
+            holes: Default::default(),
             note: None,
             needed_marks: NeededMarks::default(),
         }
@@ -241,8 +246,16 @@ impl<'a> Sieve<'a> {
         if dot == Dot::PENDING || dot.position > self.head(scope, dot.writer)?.0 {
             return Ok(false);
         }
-        let holes = self.snapshot.holes(scope);
-        Ok(holes.is_ok_and(|holes| !holes.contains(scope, dot)))
+        let read = || self.snapshot.holes(scope).ok();
+        let holes = self.holes.entry(scope).or_insert_with(read);
+        Ok(holes.as_ref().is_some_and(|it| !it.contains(scope, dot)))
+    }
+
+    /// Whether the cell is behind this node's heads, and yet may never have come or have been lost.
+    fn is_in_hole(&mut self, cell: &Cell) -> Result<bool> {
+        Ok(self.snapshot.has_had_losses()
+            && !self.is_new(cell)?
+            && !self.has_had(cell.scope, cell.place)?)
     }
 
     /// The same for an edit of a row that has these `parts`. A reissued one has a new dot, however long ago its original came.
@@ -261,10 +274,11 @@ impl<'a> Sieve<'a> {
 
     /// The same for whatever the transaction `write` has put in `scope`.
     fn has_had_write(&self, scope: ScopeId, write: Version) -> Result<bool> {
-        let head = self.snapshot.head(scope, write.author)?;
-        let holes = self.snapshot.holes(scope);
-        Ok(head.is_some_and(|head| head.covers(write))
-            && holes.is_ok_and(|holes| holes.ranges_of((scope, write.author)).next().is_none()))
+        match has_had_write(self.snapshot, &[], scope, write) {
+            // A damaged node goes on merging, and concludes nothing.
+            Err(Error::Damaged(_)) => Ok(false),
+            outcome => outcome,
+        }
     }
 
     /// What lists the late writes of a collected row with its key, if `change` has the row as it was.
@@ -286,7 +300,7 @@ impl<'a> Sieve<'a> {
         }
         let mut gone = Vec::new();
         for cell in change.proven_cells() {
-            if !self.is_new(cell)? {
+            if self.has_had(cell.scope, cell.place)? {
                 gone.push(cell.clone());
             }
         }
@@ -297,7 +311,7 @@ impl<'a> Sieve<'a> {
         Ok(epitaph(&gone, stored, &key_columns))
     }
 
-    /// Takes from `change` the proven cells that this node has had before.
+    /// Takes from `change` the proven cells that this node has had before. What fills a hole stays, unless its row has been collected here.
     fn drop_old_cells(
         &mut self,
         key: RowKey,
@@ -307,10 +321,14 @@ impl<'a> Sieve<'a> {
         let repeats = Repeats::in_row(key, &[stored, change], &**self.snapshot.schema());
         let mut news = Vec::new();
         let unproven = change.unproven_part();
-        for cell in std::mem::take(change).into_cells() {
-            let is_repeated = repeats.may_include(&cell) && self.has_had_original(key, &cell)?;
-            if self.is_new(&cell)? && !is_repeated {
-                news.push(cell);
+        for cell in change.proven_cells() {
+            let is_wanted = if self.is_new(cell)? {
+                !(repeats.may_include(cell) && self.has_had_original(key, cell)?)
+            } else {
+                self.is_in_hole(cell)? && !self.has_collected(cell.scope, stored, change)?
+            };
+            if is_wanted {
+                news.push(cell.clone());
             }
         }
         *change = Document::from_cells(news);
@@ -318,11 +336,23 @@ impl<'a> Sieve<'a> {
         Ok(())
     }
 
-    /// Whether this node's heads cover the author's own announcement of this write.
+    /// Whether `change` has a root in `scope` that this node has had, and has no more. The hole of an update stays open when its row is collected.
+    fn has_collected(
+        &mut self,
+        scope: ScopeId,
+        stored: &Document,
+        change: &Document,
+    ) -> Result<bool> {
+        match [stored, change].map(|row| row.cell_in(scope, ColumnId::LOCATION)) {
+            [None, Some(root)] => self.has_had(scope, root.place),
+            _ => Ok(false),
+        }
+    }
+
+    /// Whether this node has had the author's own announcement of this write.
     fn has_had_original(&self, key: RowKey, cell: &Cell) -> Result<bool> {
-        let head = self.snapshot.head(cell.scope, cell.version.author)?;
         // A death record means that the row had moved, so the write may have been made elsewhere.
-        Ok(head.is_some_and(|head| head.covers(cell.version))
+        Ok(self.has_had_write(cell.scope, cell.version)?
             && !self.snapshot.has_death_record(cell.scope, key)?)
     }
 
@@ -371,7 +401,7 @@ impl<'a> Sieve<'a> {
     ///
     /// W is overwritten, and its row deleted and collected. A stale node that still has W gets a live set
     /// from a node that never saw W, and so keeps it and marks the row. This node gets that mark by
-    /// sync, and then W by repair. Had it merely lost the row, it would lack the mark as well.
+    /// sync, and then W by repair. A write in a hole may have been late, and stays.
     fn erase_collected_writes(
         &mut self,
         key: RowKey,
@@ -390,7 +420,7 @@ impl<'a> Sieve<'a> {
             if !late.erased
                 && !key_columns.contains(&late.column)
                 && stored.lacks(late)
-                && !self.is_new(late)?
+                && self.has_had(late.scope, late.place)?
             {
                 erasures.push(late.erasure(late.scope, &[]));
             }
@@ -407,60 +437,52 @@ impl<'a> Sieve<'a> {
         stored: &Document,
         change: &mut Document,
     ) -> Result<()> {
-        // A row that has moved has a death record.
-        let Some(root) = change
-            .cell(ColumnId::LOCATION)
-            .filter(|_| !change.has_moved())
-        else {
-            return Ok(());
-        };
         let is_deleted = |row: &Document| row.cell(ColumnId::DELETED).is_some();
         // Only users' rows are ever collected. The note can name another's place if a thief has put a tombstone there.
         if key.table < TableId::FIRST_USER
-            || stored.has_root()
+            || !self.snapshot.has_had_losses()
             || is_deleted(stored)
             || is_deleted(change)
-            || !self.snapshot.has_had_losses()
-            || root.place == Dot::PENDING
         {
             return Ok(());
         }
-        let snapshot = self.snapshot;
-        let note = self.note.get_or_insert_with(|| snapshot.collected_places());
-        if !note.has(root.scope, root.place) {
+        let Some(root) = self.root_to_delete(stored, change)? else {
             return Ok(());
-        }
-        // A batch's cells from behind the horizon are dropped, and its sender gets a live set.
-        let horizon = self.head(root.scope, root.place.writer)?.1;
-        if self.open_since.is_none() && root.place.position <= horizon.position {
-            return Ok(());
-        }
+        };
         // An update that comes for the first time may be one that the real delete never saw.
         let (mut seen, mut late) = (Vec::new(), Vec::new());
-        for cell in change.proven_cells() {
+        for cell in change.proven_cells().filter(|it| it.scope == root.scope) {
             let is_inserted = cell.version.sources().any(|it| it == root.version);
-            let is_late = !is_inserted && self.is_new(cell)?;
-            if is_late { &mut late } else { &mut seen }.push(cell.clone());
+            let is_seen = is_inserted || self.has_had(cell.scope, cell.place)?;
+            if is_seen { &mut seen } else { &mut late }.push(cell.clone());
         }
         let (mut seen, mut late) = (Document::from_cells(seen), Document::from_cells(late));
         seen.remove_late_writes(stored);
-        last_writes::judge_late_writes(snapshot, key, stored, &mut late)?;
+        last_writes::judge_late_writes(self.snapshot, key, stored, &mut late)?;
         let key_columns = self.snapshot.schema().key_columns(key.table);
-        let mut cells = vec![Cell {
-            column: ColumnId::DELETED,
-            version: root.version.converted(),
-            place: Dot::PENDING,
-            value: seen.digests(),
-            ..root.clone()
-        }];
-        cells.extend(
-            seen.columns()
-                .map(|it| it.erasure(root.scope, &key_columns)),
-        );
-        cells.extend(seen.rivals().iter().map(|it| it.erasure(root.scope, &[])));
-        change.join(Document::from_cells(cells));
+        change.join(delete_anew(&root, &seen, &key_columns));
         change.join(late);
         Ok(())
+    }
+
+    /// A root in `change` that this node has collected, and that nothing else would hold back. The row may have moved since.
+    fn root_to_delete(&mut self, stored: &Document, change: &Document) -> Result<Option<Cell>> {
+        let is_root = |it: &&Cell| it.column == ColumnId::LOCATION && it.place != Dot::PENDING;
+        for root in change.cells().iter().filter(is_root) {
+            let snapshot = self.snapshot;
+            let note = self.note.get_or_insert_with(|| snapshot.collected_places());
+            if stored.cell_in(root.scope, ColumnId::LOCATION).is_some()
+                || !note.has(root.scope, root.place)
+            {
+                continue;
+            }
+            // A batch's cells from behind the horizon are dropped, and its sender gets a live set.
+            let horizon = self.head(root.scope, root.place.writer)?.1;
+            if self.open_since.is_some() || root.place.position > horizon.position {
+                return Ok(Some(root.clone()));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether `cell` may have been placed after the snapshot numbered `sequence`.
@@ -520,7 +542,7 @@ impl<'a> Sieve<'a> {
             return Ok(());
         };
         let is_local = change.cells().iter().all(|cell| cell.place == Dot::PENDING);
-        if is_local {
+        if is_local || self.is_in_hole(root)? {
             return Ok(());
         }
         let head = self.snapshot.head(root.scope, root.version.author)?;
@@ -546,7 +568,7 @@ impl<'a> Sieve<'a> {
         if change.cell_in(birthplace, ColumnId::LOCATION).is_none()
             && change.cell(ColumnId::DELETED).is_none()
             && !may_be_forgotten
-            && self.may_have_collected(birthplace, copy.version)?
+            && may_have_collected(self.snapshot, self.live_sets, birthplace, copy.version)?
         {
             change.join_cell(unsigned_link(birthplace, copy.scope));
         }
@@ -583,7 +605,7 @@ impl<'a> Sieve<'a> {
         if returns
             && is_unsaid
             && joined.cell(ColumnId::DELETED).is_none()
-            && !self.may_have_collected(home, copy.version)?
+            && !may_have_collected(self.snapshot, self.live_sets, home, copy.version)?
         {
             change.join_cell(Cell {
                 scope: home,
@@ -592,17 +614,6 @@ impl<'a> Sieve<'a> {
             });
         }
         Ok(())
-    }
-
-    /// Whether a row of the transaction `insert` in `scope` may have been collected, here or by a node whose live set is arriving.
-    fn may_have_collected(&mut self, scope: ScopeId, insert: Version) -> Result<bool> {
-        let stored = self.head(scope, insert.author)?.1;
-        let live_sets = self.live_sets.iter().filter(|it| it.scope() == scope);
-        let mut horizons = live_sets
-            .flat_map(LiveSet::horizons)
-            .chain([(insert.author, stored)]);
-        Ok(horizons
-            .any(|(writer, it)| writer == insert.author && it.inserted >= insert.time.micros))
     }
 
     fn head(&mut self, scope: ScopeId, writer: WriterId) -> Result<(Seq, Horizon)> {

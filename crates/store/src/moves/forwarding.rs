@@ -23,7 +23,7 @@ use std::collections::BTreeSet;
 
 use siding_crdt::document::location::{RANK_STEP_LEN, is_drag, is_location_in};
 use siding_crdt::provenance::{Mover, needs_no_link, unsigned_link};
-use siding_crdt::rootless::word_on_root;
+use siding_crdt::rootless::take_back;
 use siding_crdt::{
     Cell, ColumnId, Dependency, Document, Dot, Link, Location, RowKey, ScopeId, ScopeSet,
     SeenWrites, TableId, Version,
@@ -66,7 +66,7 @@ pub(crate) fn forward(
     if is_at_home || key.table < TableId::FIRST_USER {
         return Ok(sources);
     }
-    if let Some(mark) = word_on_root(document) {
+    if let Some(mark) = take_back(document) {
         document.join_cell(mark);
     }
 
@@ -622,6 +622,13 @@ pub(crate) fn drag(
         return None;
     }
     if !child.is_here() && (mover.holdings.contains(from.scope) || !is_dragged_away(child)) {
+        return None;
+    }
+    // What is left of a deleted parent may say where it was before, and another node may know better. Two that disagree
+    // would each fetch the child back.
+    let is_collected_here =
+        parent.has_fragment(from.scope) && parent.cell_in(from.scope, ColumnId::LOCATION).is_none();
+    if parent.cell(ColumnId::DELETED).is_some() && (is_collected_here || !child.is_here()) {
         return None;
     }
     // The fragments of the node's own tables need no proof, so they must not lead anywhere.

@@ -20,6 +20,7 @@ use siding_crdt::{
 };
 use siding_disk::Result;
 
+use crate::gc::anew::delete_anew;
 use crate::gc::deaths::DeathRecords;
 use crate::gc::live_set::{LiveSet, Reach};
 use crate::input::write_set::WriteSet;
@@ -40,6 +41,8 @@ pub(crate) struct MissedDeletes {
     doubted: BTreeMap<ScopeId, BTreeSet<WriterId>>,
     /// Whether the copy may have collected rows that nothing here tells from live ones.
     pub(crate) may_revive_rows: bool,
+    /// The places of the cells that the damaged database still had. In a row that it had collected, those are late writes.
+    still_had: DotSet,
 }
 
 impl MissedDeletes {
@@ -91,6 +94,7 @@ impl MissedDeletes {
             }
             missed.behind.insert(scope, writers);
         }
+        missed.still_had = witnesses.places;
         Ok(missed)
     }
 
@@ -129,17 +133,26 @@ impl MissedDeletes {
                     continue;
                 }
                 let mut seen = copy.document(key)?;
-                if !seen.is_visible() || seen.scope() != Some(scope) {
+                let root = seen.cell_in(scope, ColumnId::LOCATION).cloned();
+                let Some(root) = root.filter(|_| !seen.is_deleted()) else {
                     ends_every_row &= seen.is_deleted();
                     continue;
-                }
+                };
+                let has_moved = seen.has_moved();
                 // What has been written to the row since it came back is listed as lost to the delete.
                 seen.retain(|cell| {
                     let reach = writers.get(&cell.place.writer);
                     let is_covered = reach.is_some_and(|it| cell.place.position <= it.head);
-                    is_covered || cell.scope != scope || !cell.column.is_user()
+                    let was_late =
+                        cell.place != root.place && self.still_had.contains(scope, cell.place);
+                    cell.scope == scope && ((is_covered && !was_late) || !cell.column.is_user())
                 });
-                draft.delete(key, &seen, &copy.schema().key_columns(key.table))?;
+                let key_columns = copy.schema().key_columns(key.table);
+                if has_moved {
+                    draft.adopt(key, delete_anew(&root, &seen, &key_columns))?;
+                } else {
+                    draft.delete(key, &seen, &key_columns)?;
+                }
             }
             if ends_every_row {
                 let covering = |writer| covered(copy, scope, writer);

@@ -149,7 +149,8 @@ impl Engine {
         crate::rocks::file_list::drop_failed_ingestion(&path)?;
         let room = room_for(&path);
         room.fit(&mut options);
-        options.set_disable_auto_compactions(folder.has(LIMPING) || folder.is_twin());
+        let is_off = folder.has(LIMPING) || folder.is_twin() || !settings.compacts;
+        options.set_disable_auto_compactions(is_off);
         // This mode drops whatever follows a bad record in the log, and we have just seen that nothing does.
         options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
         // Naming the one column family gives us the handle that batched reads need.

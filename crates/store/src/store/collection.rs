@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use siding_crdt::tombstone::awaiting;
-use siding_crdt::{Cell, ColumnId, Document, Horizon, Location, NodeId, RowKey, ScopeId};
+use siding_crdt::{
+    Cell, ColumnId, Document, Dot, Horizon, Location, NodeId, RowKey, ScopeId, TableId,
+};
 use siding_disk::Result;
 
 use crate::gc::ahead::Backlogs;
@@ -12,6 +14,7 @@ use crate::gc::last_writes::{
     self, PERIOD, PERIOD_MICROS, PERIODS_KEPT, keeps_all, may_end_edits_elsewhere, period, scope_of,
 };
 use crate::gc::tombstone::Cutoff;
+use crate::invariants;
 use crate::keys::{self, Sink};
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::rocks::engine::Writes;
@@ -109,6 +112,28 @@ impl Store {
                 self.collect_rows(scope, &cutoff, &rows).map(drop)
             })?;
             self.shared.announce();
+        }
+        Ok(())
+    }
+
+    /// An [invariant](invariants) that a salvage could break: no row is alive whose root this node has collected.
+    pub(crate) fn assert_collected_rows_are_dead(&self) -> Result<()> {
+        let snapshot = self.snapshot();
+        if !invariants::are_checked() || !snapshot.has_had_losses() || self.needs_salvage() {
+            return Ok(());
+        }
+        let note = snapshot.collected_places();
+        for ((scope, writer), horizon) in note.horizons() {
+            for item in snapshot.item_keys(scope, Dot::new(writer, 1)..=Dot::new(writer, horizon)) {
+                let (place, key) = item?;
+                if key.table >= TableId::FIRST_USER && note.has(scope, place) {
+                    let row = snapshot.document(key)?;
+                    assert!(
+                        !row.is_visible(),
+                        "{key:?} was collected, and is back: {row:?}"
+                    );
+                }
+            }
         }
         Ok(())
     }

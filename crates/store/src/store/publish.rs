@@ -119,6 +119,7 @@ impl Store {
         }
         upkeep.finish(&merged);
         merged?;
+        self.assert_collected_rows_are_dead()?;
         if let Some(meeting) = meeting {
             meeting.finish(self.snapshot().sequence());
         }

@@ -8,9 +8,12 @@ use siding_disk::Result;
 use crate::gc::deaths::keep_dead;
 use crate::gc::leftovers::end_leftovers;
 use crate::gc::live_set::LiveSet;
+use crate::gc::rootless::mark_if_collected;
+use crate::invariants;
 use crate::moves::authors::NewWriters;
 use crate::moves::forwarding::{Sources, forward, rescue};
 use crate::read::snapshot::Snapshot;
+use crate::write::witnesses::Witnesses;
 
 /// All that they go by, besides the row.
 pub(crate) struct Settler<'a> {
@@ -34,8 +37,19 @@ impl Settler<'_> {
         withdrawn: Option<Vec<Cell>>,
     ) -> Result<Sources> {
         keep_dead(self.now, self.shown, key, row)?;
+        let witnesses = invariants::are_checked().then(|| Witnesses {
+            now: self.now,
+            live_sets: self.live_sets,
+            key,
+            before: row.clone(),
+        });
+        mark_if_collected(self.now, self.live_sets, key, row)?;
         end_leftovers(self.now, (self.shown, self.live_sets), key, row)?;
         rescue(key, row, withdrawn, self.shown);
-        forward(self.now, key, row, self.shown, self.to_redo, self.writers)
+        let sources = forward(self.now, key, row, self.shown, self.to_redo, self.writers)?;
+        if let Some(witnesses) = witnesses {
+            witnesses.assert_they_explain(row)?;
+        }
+        Ok(sources)
     }
 }

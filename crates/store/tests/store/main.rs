@@ -7,6 +7,7 @@ mod cuts;
 mod damage;
 mod first_copies;
 mod history;
+mod holes;
 mod late_writes;
 mod layers;
 mod lost_updates;

@@ -153,6 +153,7 @@ impl Node {
     }
 
     fn open(folder: TempDir, mut options: Options) -> Self {
+        check_invariants();
         let skew = Arc::new(AtomicI64::new(0));
         let ahead = skew.clone();
         let clock = move || system_clock().saturating_add_signed(ahead.load(Ordering::Relaxed));

@@ -141,9 +141,12 @@ fn still_to_come(
 ) -> Result<Option<Dependency>> {
     let is_past_hope =
         |author: NodeId| author == view.borders.node() || authority.has_left(&author);
-    let head = view.snapshot.head(lane.0, lane.1)?;
-    if warning.own_writers.contains(&lane.1) || head.is_some_and(|it| is_past_hope(it.origin.node))
-    {
+    // The batch that waits may bring the first head of that writer.
+    let stored = view.snapshot.head(lane.0, lane.1)?;
+    let staged = |it: &Transfer| it.requirements.authors.get(&lane.1).copied();
+    let author =
+        (stored.map(|it| it.origin.node)).or_else(|| view.transfers.iter().find_map(staged));
+    if warning.own_writers.contains(&lane.1) || author.is_some_and(is_past_hope) {
         return Ok(None);
     }
     Ok(Some(

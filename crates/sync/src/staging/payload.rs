@@ -470,10 +470,8 @@ impl Payload {
                 .push(Arc::new((span.lane, head.clone())));
             addition.memory += KEPT_BYTES + head.condition_bytes();
         }
-        addition
-            .requirements
-            .writers
-            .insert((head.origin.node, scope));
+        required.writers.insert((head.origin.node, scope));
+        required.authors.insert(span.lane.1, head.origin.node);
         addition.memory += KEPT_BYTES + head.list_bytes();
         self.heads.insert(span.lane, head);
         Ok(())

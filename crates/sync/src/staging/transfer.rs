@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use siding_store::{
-    BlobId, CollectedRows, Dependency, Doubt, Head, Item, NodeId, ScopeId, ScopeSet, Seq,
+    BlobId, CollectedRows, Dependency, Doubt, Head, Item, NodeId, ScopeId, ScopeSet, Seq, WriterId,
 };
 
 use crate::authority::Authority;
@@ -126,7 +126,9 @@ pub(crate) struct Requirements {
     pub warnings: Vec<Arc<Item>>,
     /// The nodes that signed its heads, each with a scope that it must be allowed to write in.
     pub writers: BTreeSet<(NodeId, ScopeId)>,
-    /// The same for the moves that have to be checked.
+    /// The node of each writer that it has a head of.
+    pub authors: BTreeMap<WriterId, NodeId>,
+    /// The nodes that signed the moves which have to be checked, with their scopes.
     pub signers: Signers,
     /// The links of the rows whose moves were news when they came, and signed under a lapsed right.
     pub late_moves: Vec<Arc<Item>>,
@@ -573,6 +575,7 @@ impl Transfer {
         known.collected.merge(&added.collected);
         self.memory += added.collected.bytes();
         known.writers.extend(added.writers);
+        known.authors.extend(added.authors);
         known.blobs.extend(added.blobs);
         known.may_withdraw |= added.may_withdraw;
         self.memory += known.signers.merge(added.signers);

@@ -137,6 +137,7 @@ pub struct Tuning {
     pub cut_bytes: Option<u64>,
     pub staging_bytes_per_peer: u64,
     pub daily_bytes_per_scope: u64,
+    pub compacts: bool,
 }
 
 impl Tuning {
@@ -148,6 +149,7 @@ impl Tuning {
         cut_bytes: None,
         staging_bytes_per_peer: 1 << 30,
         daily_bytes_per_scope: 1 << 30,
+        compacts: true,
     };
     /// Has each backlog go as one batch, as that of a new scope does.
     pub const ONE_PIECE: Self = Self {
@@ -190,6 +192,7 @@ impl Fleet {
     }
 
     pub fn seeded(seed: u64, tuning: Tuning, scopes: &[&str]) -> Self {
+        siding_store::check_invariants();
         // No test here cuts the power, so where there is a disk in memory it saves waiting for fsync.
         let folder = TempDir::new_in("/dev/shm")
             .or_else(|_| TempDir::new())
@@ -262,6 +265,7 @@ impl Fleet {
             cut_bytes,
             staging_bytes_per_peer,
             daily_bytes_per_scope,
+            compacts,
         } = self.tuning;
         // Clocks are wrong by up to a few seconds.
         let first_skew = || Arc::new(AtomicI64::new(node as i64 % 3 * 1_500_000));
@@ -281,6 +285,7 @@ impl Fleet {
             history_bytes: None,
             cut_rows,
             cut_bytes,
+            compacts,
         };
         let store =
             Arc::new(Store::open(&self.folder(node), options, Arc::<Keyed>::default()).unwrap());

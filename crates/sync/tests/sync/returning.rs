@@ -599,7 +599,6 @@ fn a_regional_depot_waits_for_its_own_write_in_a_scope_that_it_has_given_up() {
 
 /// What is left of the parent says that it is in a, where it had been before.
 #[test]
-#[should_panic(expected = "the child has left")] // Open bug: SYNC-991
 fn a_late_child_does_not_follow_a_parent_that_is_half_collected() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "b"]);
     let parent = fleet.insert(DEPOT, "*", 1)[0];

@@ -45,7 +45,12 @@ fn assert_no_head_covers_a_lost_delete(before: &BTreeMap<RowKey, Document>, afte
 
 impl Simulation {
     fn salvaging(seed: u64, is_traced: bool) -> Self {
-        let mut simulation = Self::collecting(seed, is_traced);
+        // Compaction runs on threads of its own, and would decide what the damage destroys.
+        let tuning = Tuning {
+            compacts: false,
+            ..Tuning::REAL
+        };
+        let mut simulation = Self::tuned(seed, is_traced, NODES, tuning).with_undertaker(seed);
         let troubles = &mut simulation.troubles;
         (troubles.damage, troubles.losses) = (true, seed.is_multiple_of(4));
         (troubles.scope_changes, troubles.lost_rows) = (false, false);
@@ -90,7 +95,6 @@ impl Simulation {
         let (folder, loses_table) = (self.fleet.folder(node), self.random.random_bool(0.4));
         let rows = folder.join("rows");
         self.fleet.stop(node);
-        // Compaction stays off, so that a seed replays.
         fs::write(folder.join("LIMPING"), "").unwrap();
         if loses_table {
             // The start turns the log into a table.
@@ -120,6 +124,23 @@ fn a_salvage_leaves_no_deleted_row_alive() {
     assert!(count > 0 || seeds().len() == 1);
 }
 
+#[test]
+fn a_seed_with_salvages_replays_its_run() {
+    let outcome = |seed| {
+        let mut simulation = Simulation::salvaging(seed, false);
+        simulation.run();
+        let rows = all_rows(&simulation.fleet.store(0).snapshot());
+        (
+            simulation.fleet.heads(0),
+            rows,
+            simulation.random.random::<u64>(),
+        )
+    };
+    for seed in 0..6 {
+        assert!(outcome(seed) == outcome(seed), "seed {seed}");
+    }
+}
+
 /// STORE-403.
 #[test]
 fn a_collected_row_stays_gone_if_a_salvage_gives_up_the_place_of_its_delete() {
@@ -137,13 +158,11 @@ fn other_seeds_with_salvages_that_once_failed() {
 }
 
 #[test]
-#[should_panic(expected = "listed and lost")] // Open bug: STORE-408
 fn a_salvage_does_not_erase_the_late_update_of_a_moved_row() {
     Simulation::salvaging(43480757, false).run();
 }
 
 #[test]
-#[should_panic(expected = "a deleted row is back on node 0")] // Open bug: STORE-409
 fn a_collected_row_does_not_come_back_from_a_salvage_with_a_stale_copy() {
     Simulation::salvaging(43510724, false).run();
 }

@@ -3,7 +3,7 @@
 //! What is listed is a function of the documents, so dismissing is a write like any other. It erases the late cells
 //! that it saw, replicates, and leaves a still later write to be listed again.
 
-use siding_store::{ColumnId, Document, Location, RowId, RowKey, WriteSet};
+use siding_store::{ColumnId, Document, Location, RowId, RowKey, WriteSet, has_epitaph};
 use siding_values::{Result, Value, cell};
 
 use super::Transaction;
@@ -92,6 +92,7 @@ impl Transaction {
                 (!records.is_empty()).then_some(Remedy::Record(records))
             }
             Some(table) if seen.is_visible() && table.admits(row) => acceptance(table, row, &seen)?,
+            _ if may_only_be_lost(&shown.stored, key, &seen)? => None,
             table => Some(Remedy::Delete(
                 table.map(|table| table.key_cells()).unwrap_or_default(),
             )),
@@ -121,6 +122,16 @@ impl Transaction {
             .dismissed
             .push((tick, Dismissal { key, seen, remedy }));
     }
+}
+
+/// Whether nothing but the lack of its root says that a row is deleted, while a salvage's loss is listed that may explain that.
+/// A dismissal is a real delete, and would end the row when a peer brings it back.
+fn may_only_be_lost(stored: &siding_store::Snapshot, key: RowKey, row: &Document) -> Result<bool> {
+    if !row.is_deleted() || row.cell(ColumnId::DELETED).is_some() || has_epitaph(row) {
+        return Ok(false);
+    }
+    let losses = conflicts::salvage_losses(stored)?;
+    Ok((losses.iter()).any(|(_, loss)| loss.table.is_none_or(|table| table == key.table)))
 }
 
 /// `None` if the row has no `schema` entry.
