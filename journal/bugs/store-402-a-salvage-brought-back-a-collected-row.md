@@ -27,13 +27,12 @@ The head is published with the salvaged ones. To raise the horizon of the salvag
 **Tests.** Both seeds, and `a_row_that_a_salvaged_node_has_taken_from_a_mate_does_not_come_back_from_the_depot`, in which both deleted rows came back before the fix.
 Of the 600 seeds from 32090000, one failed, for [SETTLE-2](settle-1-a-settled-update-is-listed-without-its-witness.md).
 
-**STORE-407, open.** A salvage merges the cells that keep their places first, and then announces the others again. If a row's move is among the first and its root among the others, the row is marked as rootless in between, and that is then taken back.
+**STORE-407, fixed.** A salvage merges the cells that keep their places first, and then announces the others again. If a row's move is among the first and its root among the others, the row is marked as rootless in between, and that is then taken back.
 Two seeds fail for it:
 
 - In 46000207 the take-back beats a true epitaph that another node writes later. Tablets show the deleted row again until the salvaged node has had a live set, and has said so in the next round. The code from before these fixes fails it too.
 - In 45000348 the mark stays in a scope that the row has left. A tablet with only that scope takes the row for deleted, and not for moved. No query there would show it either way.
 
-The salvage's merge should write no such mark. That needs a flag through the write path, or a weaker take-back, which changes what a merge writes. Neither was built.
-It has no expected failure. In our one directed test the move's lane went back with the root's, and a seed of this kind takes another path whenever the log's layout changes.
+We had thought that this needed a flag through the write path. But a lane that has gone back has no horizon over the root, and [a mark is now inferred only inside one](../witnesses.md). Tests assert that after every merge, and both seeds are pinned.
 
 **The seeds still find rare cases.** Three sweeps of new seeds, each after the fixes that the one before had called for, failed 4 of 400, 2 of 400 and 2 of 500. Each failure is traced here or on a page that this one links to, or is [SYNC-991](sync-991-a-child-followed-a-half-collected-parent.md), [STORE-406](store-404-a-salvaged-root-shared-its-dot.md) or [SYNC-312's](sync-312-an-open-move-pulls-a-row-back.md).

@@ -1,6 +1,8 @@
-# STORE-408 (open): a late update is erased after a salvage marks its row as rootless
+# STORE-408 (DESIGN-1): a late update was erased after a salvage marked its row as rootless
 
-**How it shows.** Seeds 43480757 and 43480723 of `a_salvage_leaves_no_deleted_row_alive` fail with "listed and lost": a value is lost and not listed. Both fail the same way at `91728d2f`.
+**Found by** the simulation. A model-run review of the design found the cause, and showed it on real nodes.
+
+**How it showed.** Seeds 43480757 and 43480723 of `a_salvage_leaves_no_deleted_row_alive` fail with "listed and lost": a value is lost and not listed. Both fail the same way at `91728d2f`.
 The check is right, since the row's delete never saw that update. The loss lasts. Every node that holds the row ends with the update erased, although each had it before. The row stays deleted.
 
 **The trace** of 43480757, with `SIDING_ROW=013bbcaf`:
@@ -12,7 +14,11 @@ The check is right, since the row's delete never saw that update. The loss lasts
 
 In 43480723 (`SIDING_ROW=0bab82cc`) the row has moved three times, node 6's salvage alone writes the marks, and node 5 erases column 18 of transaction 66 as it gets one.
 
-**Not traced.** The mark looks like that of [STORE-407](store-402-a-salvage-brought-back-a-collected-row.md), so one fix may end both. But we have not found the code that writes it here, or the rule that erases the update.
-So it is not proved that the mark causes the erasure. No smaller case, real nodes or fix were tried.
+**Cause.** A salvage can keep a move and take the insert's lane back. It merges the kept cells first, and in between forwarding found no root and inferred a mark. That named every value that was there only as a copy,
+the late update included. The root then came together with the delete, and a deleted row's mark is never taken back. A tablet without the row's first scope believed it, and erased the update.
 
-**Test.** `a_salvage_does_not_erase_the_late_update_of_a_moved_row` runs 43480757, and is expected to fail. A change of the log's layout can send the seed down another path, so a pass alone proves no fix.
+**Fix.** No mark is inferred outside a horizon, and an inferred mark never erases. One that 0.7.0 has written is replaced as soon as its row is merged. See [witnesses](../witnesses.md).
+
+**Tests.** `salvage_keeps_the_listed_late_update_of_a_moved_row`, `an_earlier_releases_mark_neither_erases_nor_hides_a_late_update`, and both seeds. The seeds take other paths now that their runs have no compaction, so they prove nothing by themselves.
+
+**What is left.** A tablet of 0.7.0 still erases the update if it gets such a mark from another node of 0.7.0.

@@ -1,6 +1,8 @@
-# STORE-409 (open): a collected row comes back after a salvage with a stale copy
+# STORE-409 (DESIGN-2): a collected row came back after a salvage with a stale copy
 
-**How it shows.** Seed 43510724 of `a_salvage_leaves_no_deleted_row_alive` fails with "a deleted row is back on node 0". It fails the same way at `91728d2f`.
+**Found by** the simulation. A model-run review of the design found the cause, and showed it on real nodes.
+
+**How it showed.** Seed 43510724 of `a_salvage_leaves_no_deleted_row_alive` fails with "a deleted row is back on node 0". It fails the same way at `91728d2f`.
 The wrong state lasts, and spreads. After the failure we synced every node with both full depots four times, two simulated minutes apart. From the first round on, both depots and three other nodes showed the row.
 
 **The trace**, with `SIDING_ROW=0972782b`. Nodes 0 and 1 are the full depots. In this run a node can be damaged before it has delivered everything.
@@ -13,7 +15,10 @@ The wrong state lasts, and spreads. After the failure we synced every node with 
 
 It is not [STORE-407](store-402-a-salvage-brought-back-a-collected-row.md) as that is described. The salvage itself writes no mark, and the salvaged node's syncs do not end it.
 
-**Not traced.** We have not found why no live set makes node 6 drop the root, or whether the move and the late updates are needed. Step 5 is presumably a repair.
-By reading, `delete_if_collected_here` in `store/src/gc/sieve.rs`, which would delete such a row anew, passes over one that has moved. No smaller case, real nodes or fix were tried.
+**Cause.** Where a salvage can make no live set, it deletes anew the rows of the copy that it had collected. It passed over those that had moved, and kept the head that covers their delete. So the node was behind no horizon, and was never sent a live set.
 
-**Test.** `a_collected_row_does_not_come_back_from_a_salvage_with_a_stale_copy` runs the seed, and is expected to fail. A change of the log's layout can send the seed down another path, so a pass alone proves no fix.
+**Fix.** It deletes those too, in the scope where they were collected, as the sieve now does ([DESIGN-6](design-6-a-collected-row-came-back-by-a-move.md)).
+
+**Tests.** `mending_from_a_depot_that_has_moved_a_collected_row_leaves_it_deleted`, and the seed. After each salvage and merge, tests also assert that no row is alive which the node has collected.
+
+**What is left.** The note names only what this node has collected itself. If a live set removed the row here, and the collector is gone, the row comes back. The loss is then listed.

@@ -1,4 +1,4 @@
-# SYNC-991 (open): a late child followed a parent that was half collected
+# SYNC-991: a late child followed a parent that was half collected
 
 **Found by** seed 44000125 of `a_salvage_leaves_no_deleted_row_alive`. Its salvages had no part in it.
 
@@ -8,6 +8,11 @@
 That sent the child to a scope where it had never been. A tablet of b still knew the parent's last move, would have fetched the child back, and so called each merge off.
 
 **An attempt.** We had a child not follow a deleted parent that has been collected in the child's scope. That passed the seed and the directed test, but failed seed 345 of `rows_that_have_moved_stay_deleted`, where two tablets then held their depot's batches for good.
-By reading, those had no record of the collection, and would have fetched the child that the depot now left alone. So it was taken out. The next thing to try is both rules together: that one, and that no node fetches a child for a deleted parent.
+By reading, those had no record of the collection, and would have fetched the child that the depot now left alone. So it was taken out.
 
-**Test.** `a_late_child_does_not_follow_a_parent_that_is_half_collected` is expected to fail.
+**Fix.** Both rules together (`drag` in `store/src/moves/forwarding.rs`). A child does not follow a deleted parent that has no root in the child's scope, and no node fetches a child for a deleted parent.
+The first now goes by the parent's row alone, and needs no record. The second ends the stall however two nodes come to disagree.
+
+**Tests.** `a_late_child_does_not_follow_a_parent_that_is_half_collected`, seed 44000125 with salvages, and seed 345 of `rows_that_have_moved_stay_deleted`.
+
+**Cost.** Such a child stays in the scope where it was written.
