@@ -9,7 +9,8 @@ the row in scope 2 in its own time. The update arrives when one has and another 
 **Cause, as far as we have read it.** A tombstone is in no fingerprint, which is what lets each node collect when it likes. The forwarded update makes the row no tombstone, so its old items count again where they are left.
 In the case, one depot then has two items in scope 2 and the other six. Repair gives the first the other four. Two restored tablets' [late update](../syncing-with-0.6.md#a-repair-after-a-late-update) may be the same thing.
 
-**No fix was tried.** What a fingerprint covers must be the same as in 0.6.0.
+**No fix was built.** What a fingerprint covers must be the same as in earlier releases, and one depot cannot know that another has collected. So the only fix is that none does. Never to collect a row that has moved
+[costs more](../witnesses.md#what-was-collected-stays-dead) than the repair does.
 
 **Found by** a model that was looking for the rare repair in `releases_agree_after_each_upgrade_under_load`. That case can meet this bug too. 132 rounds of its workload with quick reunions gave no repair. With the tablets of one scope away
 for some seconds, 4 of 4 runs did, within four rounds. Of 20 sequences on single rows, only the one above did.

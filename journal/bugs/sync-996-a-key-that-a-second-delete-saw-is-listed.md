@@ -1,6 +1,8 @@
-# SYNC-996 (open): a key that a second delete saw is listed as lost
+# SYNC-996: a key that a second delete saw was listed as lost
 
-**How it shows.** Seed 42520580 of `strict_mode_and_all_else_hold_in_any_mixture` fails with "listed and lost". Every node lists one lost update too many, to the end of the run. The row stays deleted, and no value is lost.
+**Found by** the simulation.
+
+**How it showed.** Seed 42520580 of `strict_mode_and_all_else_hold_in_any_mixture` fails with "listed and lost". Every node lists one lost update too many, to the end of the run. The row stays deleted, and no value is lost.
 The check is right: a committed delete was shown that value. It is not [SETTLE-2](settle-1-a-settled-update-is-listed-without-its-witness.md), since the run has no salvage.
 
 **The trace**, with `SIDING_ROW=027a8f1a`. Column 16 is the key. Nodes 0 and 1 are the full depots.
@@ -18,6 +20,7 @@ In step 5, `epitaph` adds no digests for a row whose root has already gone. We h
 **A smaller case was not found.** We left out the move, and ran one whole sync at a time on four nodes. In 2,186 such runs, in various orders, no node listed the value. Without the second delete all four did, rightly.
 So it may take the move, or syncs that overlap. [Corner cases](../../docs/corner-cases.md#lost-updates) has a like limit for a row that has moved and been collected. It has not been tried on real nodes.
 
-**No fix was tried.** One candidate is to erase a key's edit there if it is not its column's winner, since only the winner names the row. A mistake would drop a late write unlisted, where the bug only lists one too many.
+**Fix.** We had looked at step 6, where any fix is another erasure by absence. But in step 5 node 6 has both the writes and the live set that lacks them, which is all that any epitaph is made from.
+It now adds them to the row's epitaph, as it would have done had the root gone in the same step.
 
-**Test.** `a_key_that_a_second_delete_saw_is_not_listed` runs the seed, and is expected to fail.
+**Test.** `a_key_that_a_second_delete_saw_is_not_listed` runs the seed. There is still no smaller case.

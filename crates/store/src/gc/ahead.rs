@@ -6,11 +6,13 @@
 //! Marks are dropped with no roll call.
 //!
 //! A mark does not say which node's edit it ends. So all edited rows stay that are old enough for the author to have written.
+//!
+//! The same goes for the updates that a salvage has given new dots (`repair/reannounced.rs`). There the writers are known, so only their rows stay.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
-use siding_crdt::{ColumnId, Document, NodeId, ScopeId, WriterId};
+use siding_crdt::{Cell, ColumnId, Document, NodeId, ScopeId, WriterId};
 use siding_disk::Result;
 
 use crate::gc::last_writes::{PERIOD_MICROS, PERIODS_KEPT};
@@ -19,9 +21,13 @@ use crate::read::snapshot::Snapshot;
 /// The author may never return.
 const PATIENCE_MICROS: u64 = PERIODS_KEPT as u64 * PERIOD_MICROS;
 
-/// How far the backlogs reach that are still to come in one scope, in microseconds. It is 0 if there are none.
-#[derive(Clone, Copy)]
-pub(crate) struct Backlogs(u64);
+/// The backlogs that are still to come in one scope.
+pub(crate) struct Backlogs {
+    /// How far those reach that a transaction has gone ahead of, in microseconds. It is 0 if there are none.
+    until: u64,
+    /// The writers of those that a salvage has announced again.
+    salvaged: BTreeSet<WriterId>,
+}
 
 impl Backlogs {
     pub(crate) fn find(
@@ -50,14 +56,25 @@ impl Backlogs {
                 }
             }
         }
-        Ok(Self(by_author.into_values().max().unwrap_or(0)))
+        let mut authors = snapshot.awaited_authors(scope, now.saturating_sub(PATIENCE_MICROS))?;
+        authors.retain(|(_, node)| !has_answered(*node));
+        Ok(Self {
+            until: by_author.into_values().max().unwrap_or(0),
+            salvaged: authors.into_iter().map(|(writer, _)| writer).collect(),
+        })
     }
 
-    pub(crate) fn may_need(self, row: &Document) -> bool {
+    pub(crate) fn may_need(&self, row: &Document) -> bool {
         let root = row.cell(ColumnId::LOCATION);
-        self.0 > 0
-            && root.is_none_or(|it| it.version.time.micros <= self.0)
-            && row.all_cells().any(|cell| cell.edit.is_some())
+        let may_be_overtaken = self.until > 0
+            && root.is_none_or(|it| it.version.time.micros <= self.until)
+            && row.all_cells().any(|cell| cell.edit.is_some());
+        // A mark has the author of the edits that it ends.
+        let may_be_salvaged = |cell: &Cell| {
+            let author = cell.edit.map_or(cell.version.author, |edit| edit.author);
+            cell.column.is_user() && self.salvaged.contains(&author)
+        };
+        may_be_overtaken || (!self.salvaged.is_empty() && row.has_cell(may_be_salvaged))
     }
 }
 
@@ -74,9 +91,9 @@ impl NeededMarks {
         (scope, until): (ScopeId, u64),
     ) -> Result<bool> {
         let backlogs = match self.0.entry((scope, until)) {
-            Entry::Occupied(known) => *known.get(),
+            Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => {
-                *place.insert(Backlogs::find(snapshot, scope, |_| false, until)?)
+                place.insert(Backlogs::find(snapshot, scope, |_| false, until)?)
             }
         };
         Ok(backlogs.may_need(row))

@@ -16,6 +16,7 @@ use crate::collection::{collect_hastily, delete, relocate};
 use crate::fleet::{Fleet, Tuning};
 use crate::ledger::{all_rows, lost_updates};
 use crate::membership::release_given_up_places;
+use crate::undertaker::tombstones;
 
 const NOTE: ColumnId = ColumnId(17);
 
@@ -157,14 +158,26 @@ fn other_seeds_with_salvages_that_once_failed() {
     }
 }
 
+/// STORE-408.
 #[test]
 fn a_salvage_does_not_erase_the_late_update_of_a_moved_row() {
-    Simulation::salvaging(43480757, false).run();
+    for seed in [43480757, 43480723] {
+        Simulation::salvaging(seed, false).run();
+    }
 }
 
+/// STORE-409.
 #[test]
 fn a_collected_row_does_not_come_back_from_a_salvage_with_a_stale_copy() {
     Simulation::salvaging(43510724, false).run();
+}
+
+/// SYNC-991 and STORE-407.
+#[test]
+fn seeds_that_once_stalled_a_tablet_or_marked_a_living_row() {
+    for seed in [44000125, 46000207, 45000348] {
+        Simulation::salvaging(seed, false).run();
+    }
 }
 
 #[test]
@@ -196,9 +209,8 @@ fn a_row_that_a_salvaged_node_has_taken_from_a_mate_does_not_come_back_from_the_
     assert_eq!([mate, depot].map(|node| fleet.rows(node)), [1, 1]);
 }
 
-/// The salvage has given the update a new dot, and no other node has had the delete that saw it.
+/// SETTLE-2. The salvage has given the update a new dot, and no other node has had the delete that saw it.
 #[test]
-#[should_panic(expected = "a seen update is listed")] // Open bug: SETTLE-2
 fn an_update_that_a_salvage_has_announced_again_is_not_listed_if_its_delete_saw_it() {
     let (author, salvaged, other) = (0, 1, 2);
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "all"]);
@@ -217,9 +229,12 @@ fn an_update_that_a_salvage_has_announced_again_is_not_listed_if_its_delete_saw_
     fleet.sync(other, salvaged);
     fleet.sync(other, author);
     let row = fleet.store(other).snapshot().document(row).unwrap();
-    assert!(!row.has_root());
+    assert!(row.is_deleted());
     let is_listed = lost_updates(&row).any(|it| it.place.writer == it.version.author);
     assert!(!is_listed, "a seen update is listed");
+    fleet.sync(salvaged, other);
+    (0..3).for_each(|node| collect_hastily(&fleet, node));
+    assert_eq!(tombstones(&fleet), 0);
 }
 
 /// STORE-404. The salvage gives new dots to both the row's root and the node's own update.
