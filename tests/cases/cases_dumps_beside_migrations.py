@@ -27,7 +27,6 @@ def dump_beside_a_migration(f, is_open):
         f.expect(got in whole, f"snapshot: pg_dump succeeded, and the dump has {got}")
 
 
-@expected_failure
 @case("loss", "OFFICE-9")
 def dump_that_begins_during_a_migration_has_the_old_column_or_the_new_ones_values(f):
     """The catalogs are the newest and the rows are the snapshot's, so the values are in neither column."""

@@ -1,7 +1,7 @@
 """Dumps of tables that have listed rows or partitions."""
 import subprocess
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_client import run_import, url_of
 from steps_dumps import DEFECTS, expect_same_tablets, restored
 from steps_photos import postgres
@@ -26,7 +26,6 @@ def shorten_a_column(f, late):
     expect_all_rows(f, depot, "parts", 1000)
 
 
-@expected_failure
 @case("loss", "OFFICE-1")
 def dump_restores_a_table_whose_required_column_has_a_late_value_that_does_not_convert(f):
     """The value reads as NULL and is listed only as `schema`, so the label lacks `conflicts` and the table's COPY fails."""
@@ -51,7 +50,6 @@ def scope_a_table_while_a_tablet_is_away(f, region):
     expect_all_rows(f, depot, "notes", 1000)
 
 
-@expected_failure
 @case("loss", "OFFICE-2")
 def dump_restores_a_table_with_a_listed_row_that_has_no_scope(f):
     """The row is listed as `not_null`, and the label says so, but the restore refuses it and with it the table."""
@@ -82,7 +80,6 @@ def restore_a_duplicate(f, *runs):
     expect_pg_restore(f, depot, "parts", *runs)
 
 
-@expected_failure
 @case("loss", "OFFICE-6")
 def listed_duplicates_are_restored_if_the_schema_comes_first_and_then_the_rows(f):
     """The label lets a unique index be built over duplicates, but not rows be copied under it."""
@@ -104,7 +101,6 @@ def restore_an_imported_partitioned_table(f, *options):
     expect_pg_restore(f, depot, "readings", options)
 
 
-@expected_failure
 @case("promise", "OFFICE-7")
 def parallel_pg_restore_fills_a_table_that_was_imported_with_partitions(f):
     """With --jobs, pg_restore says TRUNCATE ONLY before each COPY. The table refuses that, and stays empty."""
@@ -133,7 +129,6 @@ def reuse_the_key_of_an_orphans_parent(f, key):
     f.expect(listed[0] and listed[0] == listed[1], f"listed: {listed[1]} and not {listed[0]}")
 
 
-@expected_failure
 @case("hole", "OFFICE-8")
 def restored_orphan_keeps_its_scope_and_its_entry_if_another_scope_has_its_parents_key(f):
     """The label leaves out a child whose key has exactly one parent, even if that is not its own."""

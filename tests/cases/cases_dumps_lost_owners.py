@@ -1,7 +1,7 @@
 """Dumps of objects whose owner is gone."""
 import subprocess
 
-from rig import case, expected_failure
+from rig import case
 from steps_roles import as_role, is_refused, url_for, users
 from steps_security import log_in
 
@@ -42,7 +42,6 @@ def dump_of_an_upgraded_fleet(f, drops_old_login):
     expect_lends_nothing(f, restored_from_dump(f, depot)[0])
 
 
-@expected_failure
 @case("hole", "GRANT-2")
 def dump_does_not_give_a_dropped_old_logins_definer_to_the_superuser(f):
     """Dropping the old login is step 4 of "Fleets that began before 0.7.0"."""
@@ -74,7 +73,6 @@ def dump_after_two_depots(f, drops_role):
     f.expect(not failures, f"restores: {failures}")
 
 
-@expected_failure
 @case("hole", "GRANT-2")
 def dump_does_not_give_the_superuser_what_a_role_owned_that_another_depot_dropped(f):
     dump_after_two_depots(f, True)

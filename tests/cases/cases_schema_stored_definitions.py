@@ -3,7 +3,7 @@ import os
 import subprocess
 
 import fleet
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_ageing import Calendar
 from steps_client import url_of
 from steps_definitions import outcome
@@ -24,7 +24,6 @@ def restores_a_dump_after(f, statement):
     f.expect(done.returncode == 0 and answer(copy, "SELECT id FROM visits") == [("1",)], f"a dump restores: {done.stderr.decode()[:200]}")
 
 
-@expected_failure
 @case("stuck", "AGE-8")
 def a_dump_restores_after_an_ageing_table_has_lost_its_scope_rule(f):
     restores_a_dump_after(f, "SELECT siding.unset_scope('visits')")
@@ -52,7 +51,6 @@ def fork_under(f, dependent):
     f.expect(is_listed or got == [(1,)], f"listed: nothing is, and every statement of the login gives {got}")
 
 
-@expected_failure
 @case("promise", "GRANT-12")
 def policy_that_a_fork_has_broken_is_listed(f):
     fork_under(f, "CREATE POLICY short ON jobs AS RESTRICTIVE USING (length(grade) < 2)")
@@ -71,7 +69,6 @@ def photos_with_a_new_key(f, name):
     return depot, tablet
 
 
-@expected_failure
 @case("wrong", "OFFICE-3")
 def restored_dump_sends_children_to_tablets_after_their_key_was_added_under_another_name(f):
     """The label names the dropped key, for which the restored table waits for ever."""
@@ -93,7 +90,6 @@ def to_the_depots_and_back(f, name):
     f.expect((got, state) == ([("1",)], None), f"modes: the tablet has {got}, and its insert gets {state}")
 
 
-@expected_failure
 @case("wrong", "OFFICE-3")
 def children_return_from_the_depots_after_their_key_was_added_under_another_name(f):
     """The same with no dump."""
@@ -114,7 +110,6 @@ def give_a_parent_a_second_key(f, kinds):
     expect_same_tablets(f, depot, tablet, "SELECT id FROM notes")
 
 
-@expected_failure
 @case("hole", "OFFICE-4")
 def restored_children_without_a_foreign_key_keep_their_scopes_after_their_parent_has_a_new_primary_key(f):
     """The rule goes on by the old key, but its label names only the table. So region 3 gets region 4's note, and loses its own."""
@@ -135,7 +130,6 @@ def drop_one_kind_of_parent(f, table):
     expect_same_tablets(f, depot, tablet, "SELECT id FROM notes")
 
 
-@expected_failure
 @case("wrong", "OFFICE-5")
 def restored_dump_sends_children_to_tablets_after_one_of_their_kinds_of_parent_was_dropped(f):
     """No note refers to the dropped table, but the label names it, and all notes wait for it."""
@@ -171,7 +165,6 @@ def policy_outlasts_a_dump(f, accounts):
         f.expect(seen == [("hers",)], f"hidden: on {node.name} ann sees {seen}, by {answer(node, 'SELECT qual FROM pg_policies')}")
 
 
-@expected_failure
 @case("hole", "REPORTS-1")
 def dumped_policy_keeps_its_meaning_if_it_reads_a_namesake_of_its_table(f):
     policy_outlasts_a_dump(f, "users")
@@ -200,7 +193,6 @@ def stays_private_after_a_dump(f, ages):
         f.expect(got == wanted and ("2",) not in got, f"private {table}: a tablet of region 3 had {wanted}, and has {got} after the restore")
 
 
-@expected_failure
 @case("hole", "REPORTS-5")
 def restored_table_stays_private_if_a_migration_has_outdated_its_retention_rule(f):
     stays_private_after_a_dump(f, ages=True)
@@ -234,7 +226,6 @@ def exception_follows_its_label(f, first_type):
     f.expect(answer(office, "SELECT id FROM jobs") == [("1",)], f"open work is not retired: the office has {answer(office, 'SELECT id FROM jobs')}")
 
 
-@expected_failure
 @case("wrong", "REPORTS-6")
 def retention_exception_follows_a_renamed_label_of_a_column_that_was_text(f):
     exception_follows_its_label(f, "text")
@@ -263,7 +254,6 @@ def rename_keeps_meaning(f, column):
         f.expect(left == [("2",), ("3",)], f"purge: it has left the jobs {left} on {node.name}")
 
 
-@expected_failure
 @case("loss", "REPORTS-10")
 def view_and_procedure_keep_their_meaning_if_a_functions_column_that_the_outer_query_also_has_is_renamed(f):
     rename_keeps_meaning(f, "crew")
@@ -295,7 +285,6 @@ def policy_outlasts_renames(f, source):
     shows_her_job("once another column has the name", tablet)
 
 
-@expected_failure
 @case("hole", "REPORTS-11")
 def policy_follows_a_renamed_column_that_it_reads_through_a_function(f):
     policy_outlasts_renames(f, "my_seats()")
@@ -319,7 +308,6 @@ def procedure_outlasts_a_dump(f, later_column):
         f.expect(left == [("2",), ("3",)], f"disband: it has left the jobs {left} on {node.name}")
 
 
-@expected_failure
 @case("loss", "REPORTS-12")
 def dumped_procedure_keeps_its_parameter_if_its_target_has_gained_a_column_of_that_name(f):
     procedure_outlasts_a_dump(f, "crew")

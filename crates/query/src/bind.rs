@@ -14,6 +14,7 @@ mod grouping;
 mod join;
 mod later_names;
 mod lock;
+mod meaning;
 mod naming;
 mod policies;
 mod privileges;
@@ -41,6 +42,7 @@ use siding_values::{
 
 pub use from::record_offset;
 pub use later_names::columns_known_to;
+pub use meaning::{FullName, Meaning};
 pub use naming::column_name;
 pub use policies::columns_of_policy;
 pub use relation::{has_option, row_type};
@@ -168,6 +170,8 @@ pub struct Binder<'a> {
     inputs_of_policy: Vec<Expr>,
     /// While there is a list, each column that the text names is added to it, with its place.
     named_columns: Option<Vec<(u32, Expr)>>,
+    /// While there is one, what each name means is added to it.
+    meaning: Option<Meaning>,
 }
 
 impl Context for Binder<'_> {
@@ -226,6 +230,7 @@ impl<'a> Binder<'a> {
             secured_tables: Vec::new(),
             inputs_of_policy: Vec::new(),
             named_columns: None,
+            meaning: None,
             copies_left: Cell::new(COPY_ALLOWANCE),
             reread: Cell::new(0),
             in_named_window: false,

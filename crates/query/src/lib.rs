@@ -23,8 +23,8 @@ mod signature;
 mod statement;
 
 pub use bind::{
-    Calls, Operators, column_name, columns_known_to, columns_of_policy, has_option, record_offset,
-    row_type,
+    Calls, FullName, Meaning, Operators, column_name, columns_known_to, columns_of_policy,
+    has_option, record_offset, row_type,
 };
 pub use copying::flows::{Flows, Ingredients};
 pub use copying::totals::{Operand, Recipe, TotalFlows};

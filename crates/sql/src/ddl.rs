@@ -16,11 +16,14 @@ mod default_arguments;
 mod dependency;
 mod events;
 mod expression;
+mod failed_restores;
+mod full_names;
 mod grant;
 mod index;
 mod inline;
 mod literals;
 mod materialized;
+mod meanings;
 mod naming;
 mod object;
 mod owner;
@@ -40,11 +43,14 @@ use std::borrow::Cow;
 pub use bound_body::statements;
 pub use citext::CitextMode;
 pub use dependency::contents_of_schema;
+pub use full_names::write_in_full;
 pub use object::{noun_of, noun_of_routine};
+pub use policy::parameters_of as parameters_of_policy;
 pub use routine::with_arguments;
 use siding_syntax::ast::{self, Definition as Written};
 use siding_tables::catalog::{Definition, ObjectKind, Schema, TEMPORARY_SCHEMA};
 use siding_values::{Error, Result, bail};
+pub use view::lend_nothing;
 
 use crate::names::Found;
 use crate::runner::Runner;
@@ -53,6 +59,10 @@ use crate::statement::Inputs;
 impl Runner {
     /// Runs a statement of DDL, and gives its tag.
     pub fn define(&self, statement: &Written, inputs: Inputs) -> Result<Cow<'static, str>> {
+        self.failing_closed(statement, |it| self.define_as_written(it, inputs))
+    }
+
+    fn define_as_written(&self, statement: &Written, inputs: Inputs) -> Result<Cow<'static, str>> {
         self.changing_schema(|| {
             let (transaction, before) = (&self.transaction, self.catalog());
             let run = || transaction.run_ddl(|| self.apply_ddl(statement, inputs));
@@ -144,6 +154,15 @@ impl Runner {
         tag: Cow<'static, str>,
     ) -> Result<Cow<'static, str>> {
         self.authorize(statement)?;
+        self.keeping_meanings(statement, || self.run_authorized(statement, inputs, tag))
+    }
+
+    fn run_authorized(
+        &self,
+        statement: &Written,
+        inputs: Inputs,
+        tag: Cow<'static, str>,
+    ) -> Result<Cow<'static, str>> {
         match statement {
             Written::CreateTable(create) => self.create_table(create),
             Written::CreateTableAs(create) => {
@@ -208,12 +227,12 @@ impl Runner {
                 new_name,
                 if_exists,
                 ..
-            } => self.keeping_bound_bodies(|| self.rename(object, new_name, *if_exists)),
+            } => self.rename(object, new_name, *if_exists),
             Written::SetSchema {
                 object,
                 schema,
                 if_exists,
-            } => self.keeping_bound_bodies(|| self.set_schema(object, schema, *if_exists)),
+            } => self.set_schema(object, schema, *if_exists),
             Written::SetOwner {
                 object: object @ ast::Object::Database(_),
                 owner,

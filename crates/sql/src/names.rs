@@ -239,8 +239,7 @@ impl Runner {
             Some(schema) => system::relation(schema, &name.name).map(Found::System),
         };
         let found = self.schemas_for(name)?.into_iter().find_map(find);
-        let is_pg_dump =
-            || self.values().is_dumping() && self.modes().read_only && self.depth.get() == 0;
+        let is_pg_dump = || self.is_pg_dump() && self.depth.get() == 0;
         if name.only.0
             && found
                 .as_ref()

@@ -33,7 +33,7 @@ use siding_values::{
     Call, Coercion, Context, Error, Expr, Field, Result, Type, Value, Volatility, bail, error,
 };
 
-pub use trigger::{Postponed, TriggerState};
+pub use trigger::{Postponed, TriggerState, parameters_of_trigger};
 
 use crate::ddl::CitextMode;
 use crate::memory::{Budget, LARGE_VARIABLE_BYTES};

@@ -195,7 +195,15 @@ impl Runner {
         if self.transaction.isolation() != Isolation::ReadCommitted {
             self.has_queried.set(true);
             self.transaction.snapshot();
+            if self.is_pg_dump() {
+                self.transaction.take_snapshots_schema();
+            }
         }
+    }
+
+    /// Whether the transaction has the settings and the modes of `pg_dump`'s.
+    pub fn is_pg_dump(&self) -> bool {
+        self.modes().read_only && self.values().is_dumping()
     }
 
     /// Before any statement: the stable functions that it calls must see all that earlier statements wrote.

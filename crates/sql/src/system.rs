@@ -24,6 +24,7 @@ mod resolutions;
 mod routines;
 mod statements;
 mod views;
+mod written_tables;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -68,10 +69,16 @@ struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     fn new(runner: &'a Runner) -> Self {
+        // A dump has the owners and the privileges that went with its schema.
+        let dumped = runner.transaction.rights_of_older_schema();
+        let dumped = dumped.filter(|_| runner.is_pg_dump());
         Self {
             runner,
             catalog: runner.catalog(),
-            rights: runner.rights(),
+            rights: dumped.map_or_else(
+                || runner.rights(),
+                |it| runner.engine().logins.with_own(&it),
+            ),
         }
     }
 }

@@ -112,7 +112,11 @@ impl Binder<'_> {
             Ast::Column(names, position) => {
                 Ok(self.column(names, *position).map_err(at(*position))?.expr)
             }
-            Ast::Star(qualifiers, position) => self.star_as_row(qualifiers).map_err(at(*position)),
+            Ast::Star(qualifiers, position) => {
+                let row = self.star_as_row(qualifiers).map_err(at(*position))?;
+                self.add_named_column(&row, *position);
+                Ok(row)
+            }
             Ast::Default(position) => Err(at(*position)(error!(
                 SYNTAX_ERROR,
                 "DEFAULT is not allowed in this context"
@@ -227,7 +231,11 @@ impl Binder<'_> {
             } => self
                 .expression(operand)?
                 .subscript(self.subscripts(subscripts)?, self),
-            Ast::Field { operand, field } => self.expression(operand)?.field(field),
+            Ast::Field { operand, field } => {
+                let record = self.expression(operand)?;
+                self.note_field(&record.ty, field);
+                record.field(field)
+            }
             Ast::AllFields(_) => bail!(
                 FEATURE_NOT_SUPPORTED,
                 "row expansion via \"*\" is not supported here"

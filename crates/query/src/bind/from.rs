@@ -70,6 +70,10 @@ impl Binder<'_> {
                 (node, item, alias)
             }
         };
+        match source {
+            FromItem::Subquery { query, .. } => self.label_results(query, &mut item.columns),
+            _ => self.label_columns(&mut item.columns),
+        }
         if let Some(alias) = alias {
             rename(&mut item.columns, &alias.columns, "table", &alias.name)?;
             if let WholeRow::Fields(all) = &mut item.whole_row {

@@ -123,6 +123,7 @@ impl Binder<'_> {
             for column in [&left, &right] {
                 self.depend_on_column(column);
                 self.need_to_read(column);
+                self.note_column(column);
             }
             let ty = shared_type([&left.expr.ty, &right.expr.ty].into_iter(), "JOIN/USING")?;
             let [one, other] = self.as_path_compares([left.expr.clone(), right.expr.clone()])?;

@@ -236,6 +236,7 @@ impl Binder<'_> {
         let Some(index) = output_position(expr, columns, clause)? else {
             return self.expression(expr)?.settle(self);
         };
+        self.note_column(&columns[index]);
         columns[index].expr = columns[index].expr.clone().settle(self)?;
         Ok(columns[index].expr.clone())
     }

@@ -50,6 +50,7 @@ impl Binder<'_> {
             }
             self.depend_on(relation.oid());
         }
+        self.note_relation(relation.oid());
         Ok(relation)
     }
 

@@ -8,6 +8,7 @@ use siding_tables::catalog::Parameter;
 use siding_values::{Error, Expr, ExprKind, Field, Result, Test, Text, Type, bail, error};
 
 use super::Binder;
+use super::meaning::Label;
 use super::privileges::Entry;
 use super::with::NamedQuery;
 use crate::OnAmbiguity;
@@ -151,6 +152,8 @@ pub struct Column {
     pub origin: Option<(Oid, i16)>,
     /// For a relation's column, the [entry](Item::entry) and, unless it is hidden, its position.
     pub entry: Option<(Entry, Option<usize>)>,
+    /// Set only while a [`Meaning`](super::Meaning) is being found.
+    pub label: Option<Label>,
 }
 
 impl Column {
@@ -160,6 +163,7 @@ impl Column {
             expr,
             origin: None,
             entry: None,
+            label: None,
         }
     }
 }
@@ -222,7 +226,7 @@ impl Item {
 }
 
 impl Level {
-    fn visible(&self) -> &[Item] {
+    pub fn visible(&self) -> &[Item] {
         self.items.get(self.first_visible..).unwrap_or_default()
     }
 
@@ -279,14 +283,18 @@ impl Binder<'_> {
                 self.count_use(&column.expr)?;
                 self.depend_on_column(&column);
                 self.need_to_read(&column);
-                if let (Some(named), Some(offset)) = (&mut self.named_columns, position.0)
-                    && self.views.is_empty()
-                {
-                    named.push((offset, column.expr.clone()));
+                self.note_column(&column);
+                if qualifiers.is_empty() {
+                    self.note_bare_name(name, position);
                 }
+                self.add_named_column(&column.expr, position);
                 Ok(column)
             }
-            (None, Some(variable)) => Ok(Column::new(name, variable?)),
+            (None, Some(variable)) => {
+                let variable = variable?;
+                self.note_variable(&variable, position);
+                Ok(Column::new(name, variable))
+            }
             (None, None) if STORAGE_COLUMNS.contains(&name.as_str()) && self.has_tables() => {
                 Err(Error::unsupported(format_args!("the system column {name}"))
                     .with_hint("A row is identified by _row_id."))
@@ -305,6 +313,14 @@ impl Binder<'_> {
                 ),
                 None => Err(self.missing_item(qualifiers)),
             },
+        }
+    }
+
+    pub(super) fn add_named_column(&mut self, value: &Expr, position: ast::Position) {
+        if let (Some(named), Some(offset)) = (&mut self.named_columns, position.0)
+            && self.views.is_empty()
+        {
+            named.push((offset, value.clone()));
         }
     }
 
@@ -513,6 +529,7 @@ impl Binder<'_> {
             self.depend_on_column(column);
             self.need_to_read(column);
         }
+        self.note_star(&columns);
         Ok(columns)
     }
 
@@ -530,6 +547,7 @@ impl Binder<'_> {
         self.levels[level].references += 1;
         let mut item = self.levels[level].items[item].clone();
         self.need_whole_rows(&item);
+        self.note_whole_row(&item);
         match &item.table {
             // Even in a view, this is the row as the table has it now, whatever columns have come or gone.
             Some(slots) => {

@@ -156,7 +156,9 @@ impl Binder<'_> {
         let relation = self
             .relation(&table.name)
             .map_err(at(table.name.position))?;
-        self.target_relation(&relation, table.alias.as_deref(), event)
+        let mut target = self.target_relation(&relation, table.alias.as_deref(), event)?;
+        self.label_columns(&mut target.item.columns);
+        Ok(target)
     }
 
     fn target_relation(
@@ -326,6 +328,7 @@ impl Binder<'_> {
             self.used.take(),
         );
         let was_stored = std::mem::replace(&mut self.is_in_stored_expression, true);
+        let meaning = self.meaning.take();
         let value = match (&column.default, column.identity) {
             _ if column.generated.is_some() => Ok(None),
             (_, Some(identity)) => self
@@ -344,7 +347,7 @@ impl Binder<'_> {
                 .map(|domain| domain.default.clone().unwrap_or(Expr::null(Type::UNKNOWN)))),
         };
         (self.levels, self.used) = (levels, used);
-        self.is_in_stored_expression = was_stored;
+        (self.is_in_stored_expression, self.meaning) = (was_stored, meaning);
         match value.map_err(Error::without_position)? {
             Some(value) => value.assign_to(&column.name, ty, self),
             None => Ok(Expr::null(ty.clone())),

@@ -11,15 +11,17 @@
 //! ["children", list]              where the rows belong whose keys have no scope parent, or several
 //! ```
 //!
-//! The named arguments of a scope call come last, each as its name and its value.
+//! The named arguments of a scope call come last, each as its name and its value. A parent that is not found by its primary key has
+//! its column after its name, as in `public.defects (id)`.
 //!
 //! A view has a label only if it stands for an imported partition.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use siding_syntax::ast::{Object, RelationKind};
+use siding_syntax::ast::{Name, Object, RelationKind};
 use siding_tables::catalog::{Definition, Mode, Relation, ScopeRule};
-use siding_tables::{Catalog, Oid, TableLock};
+use siding_tables::{Catalog, Oid, Table, TableLock};
 use siding_values::{Error, Result, Type, bail, error, quote_identifier, quote_literal};
 
 use super::duplicates::SET_ASIDE;
@@ -33,7 +35,7 @@ pub(super) const PARTITION: &str = r#"[["partition"]]"#;
 /// The label of each table or view that has one.
 pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Relation, String)>> {
     let mut entries = BTreeMap::<Oid, Vec<Vec<String>>>::new();
-    for rule in rules::all(catalog) {
+    for rule in rules::all_to_dump(runner, catalog)? {
         entries
             .entry(rule.table.oid)
             .or_default()
@@ -110,29 +112,60 @@ impl Runner {
                 "a security label on anything but a table",
             ));
         };
-        let table = self.lock_table(name, TableLock::ShareUpdateExclusive)?;
-        if table.is_temporary() {
-            bail!(WRONG_OBJECT_TYPE, "only a permanent table can have rules");
-        }
+        let table = self.table_to_label(name)?;
         let Some(label) = label else {
             return Err(Error::unsupported("removing a security label")
                 .with_hint("Take each rule back with the siding function that made it."));
         };
-        let entries: Vec<Vec<String>> = serde_json::from_str(label).map_err(|_| invalid(label))?;
-        if entries.iter().flatten().any(|it| it.contains('\0')) {
+        let entries = entries_of(label)?;
+        self.labelling(&table, || self.apply_label(table.oid, &entries))
+    }
+
+    /// For a new table whose label has failed in a restore. It gets the entries that work, and goes to no tablet.
+    pub(crate) fn keep_on_depots(&self, name: &Name, label: &str) -> Result<()> {
+        let table = self.table_to_label(name)?;
+        if !self.is_new(&table) {
             return Err(invalid(label));
         }
+        self.labelling(&table, || {
+            for entry in entries_of(label).unwrap_or_default() {
+                let mark = self.mark();
+                if self.apply_label(table.oid, &[entry]).is_err() {
+                    self.roll_back_to(&mark);
+                }
+            }
+            if self.table(table.oid)?.is_local() {
+                return Ok(());
+            }
+            self.call_rule(table.oid, "replication", &[Mode::Depots.name()])
+        })
+    }
 
+    fn table_to_label(&self, name: &Name) -> Result<Arc<Table>> {
+        let table = self.lock_table(name, TableLock::ShareUpdateExclusive)?;
+        if table.is_temporary() {
+            bail!(WRONG_OBJECT_TYPE, "only a permanent table can have rules");
+        }
+        self.check_owner(table.oid)?;
+        Ok(table)
+    }
+
+    fn is_new(&self, table: &Arc<Table>) -> bool {
+        rules::of_table(&self.catalog(), table).is_empty()
+            && self.snapshot().count(table) == Some(0)
+    }
+
+    /// Runs `apply` with the right to give `table` rules, if the role may have that.
+    fn labelling(&self, table: &Arc<Table>, apply: impl FnOnce() -> Result<()>) -> Result<()> {
         // Whoever may restore a table's rows must be able to restore its rules, or the rows would go to every tablet.
         // That gives a writer nothing, since it could as well drop an empty table and create it again.
-        let is_new = rules::of_table(&self.catalog(), &table).is_empty()
-            && self.snapshot().count(&table) == Some(0);
+        let is_new = self.is_new(table);
         if !is_new {
             self.check_superuser("label a table that has rows or rules")?;
         }
         self.check_own_code("give a table rules")?;
         let was_labelling = self.labels_new_table.replace(is_new);
-        let outcome = self.apply_label(table.oid, &entries);
+        let outcome = apply();
         self.labels_new_table.set(was_labelling);
         outcome
     }
@@ -220,6 +253,14 @@ impl Runner {
             .map(drop)
             .map_err(Error::without_position)
     }
+}
+
+fn entries_of(label: &str) -> Result<Vec<Vec<String>>> {
+    let entries: Vec<Vec<String>> = serde_json::from_str(label).map_err(|_| invalid(label))?;
+    if entries.iter().flatten().any(|it| it.contains('\0')) {
+        return Err(invalid(label));
+    }
+    Ok(entries)
 }
 
 fn named(words: &[&str]) -> Result<Named> {

@@ -1,6 +1,6 @@
 //! Saying which transactions are urgent: by a table's rule, or by the setting `siding.priority`.
 
-use siding_tables::catalog::Priority;
+use siding_tables::catalog::{Definition, Priority};
 use siding_tables::{Table, TableLock, Wait};
 use siding_values::{
     Body, Call, Expr, ExprKind, Library, Result, SqlState, Value, Volatility, bail, error,
@@ -65,6 +65,21 @@ impl Runner {
 
     pub(crate) fn retention_condition(&self, table: &Table, sql: &str) -> Result<(String, Expr)> {
         self.rule_condition(table, sql, ("retention rule", "retention conditions"))
+    }
+
+    /// After a change of type. A string that is now read as an enum's label must follow that label's renames.
+    pub(crate) fn rebind_rules(&self, table: &Table) -> Result<()> {
+        let mut new = table.definition.clone();
+        if let Some(sql) = new.priority.as_mut().and_then(|it| it.condition.as_mut()) {
+            *sql = self.priority_condition(table, sql)?.0;
+        }
+        if let Some(sql) = new.retention.as_mut().and_then(|it| it.unless.as_mut()) {
+            *sql = self.retention_condition(table, sql)?.0;
+        }
+        if new == table.definition {
+            return Ok(());
+        }
+        self.transaction.redefine(Definition::Table(new))
     }
 
     fn rule_condition(

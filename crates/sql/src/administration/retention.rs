@@ -79,39 +79,49 @@ fn table_to_age<'a>(call: &Call<'a>) -> Result<(&'a Runner, Arc<Table>)> {
     Ok((runner, runner.table(oid)?))
 }
 
+impl Runner {
+    /// Fails unless the rows of `table` can age by `column`. Gives the exception as it is to be kept.
+    pub(super) fn check_retention(
+        &self,
+        table: &Table,
+        column: &Column,
+        unless: Option<&str>,
+    ) -> Result<Option<String>> {
+        let catalog = self.catalog();
+        // A dump states a child's rules before the key that its scope rule waits for.
+        let root = catalog.scope_root(table);
+        if root.named_scope().is_none() && !matches!(root.scope, ScopeRule::Column(_)) {
+            let error = error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "table \"{}\" has no scopes, so its rows cannot age", table.name
+            );
+            return Err(
+                error.with_hint("Call siding.set_scope_column or siding.set_scope_parent first.")
+            );
+        }
+        if column.generated.is_some() {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "the time column \"{}\" cannot be a generated column",
+                column.name
+            );
+        } else if !is_time(column) {
+            bail!(
+                DATATYPE_MISMATCH,
+                "the time column \"{}\" must be a timestamp or a date, and not {}",
+                column.name,
+                column.data_type
+            );
+        }
+        let unless = unless.map(|sql| self.retention_condition(table, sql));
+        Ok(unless.transpose()?.map(|(text, _)| text))
+    }
+}
+
 fn set_retention(call: &Call) -> Result<Value> {
     let (runner, table) = table_to_age(call)?;
-    let catalog = runner.catalog();
-    // A dump states a child's rules before the key that its scope rule waits for.
-    let root = catalog.scope_root(&table);
-    if root.named_scope().is_none() && !matches!(root.scope, ScopeRule::Column(_)) {
-        let error = error!(
-            OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "table \"{}\" has no scopes, so its rows cannot age", table.name
-        );
-        return Err(
-            error.with_hint("Call siding.set_scope_column or siding.set_scope_parent first.")
-        );
-    }
     let column = &table.columns[column_position(&table, call.text(2))?];
-    if column.generated.is_some() {
-        bail!(
-            FEATURE_NOT_SUPPORTED,
-            "the time column \"{}\" cannot be a generated column",
-            column.name
-        );
-    } else if !is_time(column) {
-        bail!(
-            DATATYPE_MISMATCH,
-            "the time column \"{}\" must be a timestamp or a date, and not {}",
-            column.name,
-            column.data_type
-        );
-    }
-    let unless = call
-        .has(3)
-        .then(|| runner.retention_condition(&table, call.text(3)));
-    let unless = unless.transpose()?.map(|(text, _)| text);
+    let unless = runner.check_retention(&table, column, call.has(3).then(|| call.text(3)))?;
     let &Value::Interval(keep) = call.value(1) else {
         bail!(NULL_VALUE_NOT_ALLOWED, "the interval cannot be null");
     };

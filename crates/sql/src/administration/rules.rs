@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 
 use siding_tables::catalog::{Mode, ScopeRule};
 use siding_tables::{Catalog, Oid, Table};
-use siding_values::{Call, NoSession, Result, Type, Value, quote_identifier, quote_literal};
+use siding_values::{
+    Call, Context, NoSession, Result, Type, Value, quote_identifier, quote_literal,
+};
 
 use super::duplicates::SET_ASIDE;
 use super::scopes::Named;
@@ -24,6 +26,8 @@ pub(super) struct Rule<'a> {
     column: Option<&'a str>,
     value: Option<Cow<'a, str>>,
     condition: Option<&'a str>,
+    /// The foreign key of a scope rule, which only a label names.
+    key: Option<String>,
     pub named: Named,
 }
 
@@ -40,25 +44,32 @@ impl Rule<'_> {
     pub fn as_entry(&self) -> Vec<String> {
         let words = [self.name].into_iter().chain(self.arguments());
         let mut entry = Vec::from_iter(words.map(str::to_owned));
-        if self.name == "scope_parent" {
-            entry.extend(self.table.named_scope().and_then(|it| it.key));
-        }
+        entry.extend(self.key.clone());
         entry.extend(self.named.0.iter().cloned().flat_map(<[String; 2]>::from));
         entry
     }
 
     /// Whether its call would take another foreign key of its column.
     fn has_rival_key(&self) -> bool {
-        let scope = self
-            .table
-            .named_scope()
-            .filter(|_| self.name == "scope_parent");
-        let is_rival = scope.and_then(|scope| {
-            let own = scope.key.filter(|it| !it.is_empty())?;
+        let is_rival = self.table.named_scope().and_then(|scope| {
+            let own = self.key.as_ref().filter(|it| !it.is_empty())?;
             let position = self.table.position_of(scope.column)?;
-            Some(super::scopes::chosen_key(self.table, position)?.name != own)
+            Some(super::scopes::chosen_key(self.table, position)?.name != *own)
         });
         is_rival == Some(true)
+    }
+
+    /// Whether it has no effect, and its call would be refused. Its table may have lost its scopes, or a column its type.
+    fn has_lapsed(&self, runner: &Runner) -> bool {
+        let table = self.table;
+        match (self.name, self.condition, table.retention_rule()) {
+            ("priority", Some(sql), _) => runner.priority_condition(table, sql).is_err(),
+            ("retention", _, Some((rule, position))) => {
+                let unless = rule.unless.as_deref();
+                (runner.check_retention(table, &table.columns[position], unless)).is_err()
+            }
+            _ => false,
+        }
     }
 
     /// The rest of its call, with a comma before each.
@@ -72,11 +83,11 @@ impl Rule<'_> {
 /// A dump makes these calls in this order, on a table that has its columns and nothing else.
 pub(super) fn of_table<'a>(catalog: &Catalog, table: &'a Table) -> Vec<Rule<'a>> {
     let mut rules = Vec::new();
-    if let Some(scope) = table.named_scope()
+    if let Some((scope, keyless)) = catalog.stated_scope(table)
         && let Some(position) = table.position_of(scope.column)
     {
         rules.extend(
-            Named::of_rule(catalog, table)
+            Named::of_rule(catalog, table, keyless.as_ref())
                 .into_iter()
                 .map(|named| Rule {
                     name: if scope.key.is_some() {
@@ -88,6 +99,7 @@ pub(super) fn of_table<'a>(catalog: &Catalog, table: &'a Table) -> Vec<Rule<'a>>
                     column: None,
                     value: Some(table.columns[position].name.as_str().into()),
                     condition: None,
+                    key: scope.key.clone(),
                     named,
                 }),
         );
@@ -105,6 +117,7 @@ pub(super) fn of_table<'a>(catalog: &Catalog, table: &'a Table) -> Vec<Rule<'a>>
             column: None,
             value: Some(keep.into()),
             condition: None,
+            key: None,
             named: Named(Vec::from_iter([time_column].into_iter().chain(unless))),
         });
     }
@@ -115,6 +128,7 @@ pub(super) fn of_table<'a>(catalog: &Catalog, table: &'a Table) -> Vec<Rule<'a>>
             column,
             value: value.map(Cow::from),
             condition: None,
+            key: None,
             named: Named::default(),
         })
     };
@@ -141,6 +155,7 @@ pub(super) fn of_table<'a>(catalog: &Catalog, table: &'a Table) -> Vec<Rule<'a>>
         column: None,
         value: Some("urgent".into()),
         condition: priority.condition.as_deref(),
+        key: None,
         named: Named::default(),
     }));
     rules
@@ -163,6 +178,15 @@ pub(super) fn all(catalog: &Catalog) -> Vec<Rule<'_>> {
         leaves_tablets.then(|| order.iter().position(|it| *it == rule.table.oid))
     });
     rules
+}
+
+/// Those of them that a dump has.
+pub(super) fn all_to_dump<'a>(runner: &Runner, catalog: &'a Catalog) -> Result<Vec<Rule<'a>>> {
+    let mut rules = all(catalog);
+    rules.retain(|it| !it.has_lapsed(runner));
+    // A cancellation makes any condition fail.
+    runner.check_interrupt()?;
+    Ok(rules)
 }
 
 /// Orders `tables` so that each follows those whose foreign keys lead to it, unless they form a cycle.
@@ -260,10 +284,10 @@ pub(super) fn rows(runner: &Runner) -> Result<Vec<Vec<Value>>> {
 
 /// `siding.dump_rules()`: one statement on each line.
 pub(super) fn dump(call: &Call) -> Result<Value> {
-    let catalog = runner(call)?.catalog();
-    let mut sql = String::new();
-    for rule in all(&catalog) {
-        if rule.has_rival_key() {
+    let runner = runner(call)?;
+    let (catalog, mut sql) = (runner.catalog(), String::new());
+    for rule in all_to_dump(runner, &catalog)? {
+        if rule.has_rival_key() || rule.named.needs_label() {
             let label = quote_literal(&serde_json::json!([rule.as_entry()]).to_string());
             let table = qualified_name(&catalog, rule.table);
             sql += &format!("SECURITY LABEL FOR siding ON TABLE {table} IS {label};\n");

@@ -7,7 +7,9 @@ use siding_tables::catalog::{
     ForeignKey, KeylessRule, NamedParent, NamedScope, ScopeOptions, ScopeRule,
 };
 use siding_tables::{Catalog, Oid, Table, TableLock, Wait};
-use siding_values::{Call, Coercion, Library, Result, Type, Value, bail, can_coerce, error};
+use siding_values::{
+    Call, Coercion, Library, Result, Type, Value, bail, can_coerce, error, quote_identifier,
+};
 
 use super::rules::qualified_name;
 use super::{administrator, changing_schema, tell_if_rule_waits};
@@ -59,14 +61,12 @@ impl Named {
     }
 
     /// For each of the calls that give a table its rule.
-    pub fn of_rule(catalog: &Catalog, table: &Table) -> Vec<Self> {
+    pub fn of_rule(catalog: &Catalog, table: &Table, keyless: Option<&KeylessRule>) -> Vec<Self> {
         let options = &table.scope_options;
         let of_parent = |named: Option<(&KeylessRule, &NamedParent)>| {
             let mut arguments = Self::default();
             if let Some((rule, parent)) = named {
-                let present = catalog
-                    .named_parent(parent)
-                    .map(|it| qualified_name(catalog, it));
+                let present = present_name(catalog, parent);
                 arguments.add("parent", present.as_ref().unwrap_or(&parent.name));
                 if let Some(position) = rule.type_column.and_then(|it| table.position_of(it)) {
                     arguments.add("type_column", &table.columns[position].name);
@@ -78,10 +78,15 @@ impl Named {
             }
             arguments
         };
-        match &options.keyless {
+        match keyless {
             Some(rule) => Vec::from_iter(rule.parents.iter().map(|it| of_parent(Some((rule, it))))),
             None => vec![of_parent(None)],
         }
+    }
+
+    /// Whether it names a parent's column, for which only a label has a place.
+    pub fn needs_label(&self) -> bool {
+        self.get("parent").is_some_and(|it| it.ends_with(')'))
     }
 
     fn add(&mut self, name: &str, value: &str) {
@@ -117,23 +122,16 @@ impl Named {
         let present = present.filter(|it| (it.column, it.type_column) == (column, type_column));
         let mut parents = present.map(|it| it.parents).unwrap_or_default();
         let (catalog, type_value) = (runner.catalog(), self.get("type_value").unwrap_or_default());
-        let is_named = |it: &NamedParent| {
-            catalog
-                .named_parent(it)
-                .is_some_and(|it| qualified_name(&catalog, it) == name)
-        };
+        let is_named = |it: &NamedParent| present_name(&catalog, it).is_some_and(|it| it == name);
         parents.retain(|it| it.type_value != type_value || is_named(it));
         if parents.iter().all(|it| it.type_value != type_value) {
-            let parent = catalog
-                .tables()
-                .find(|it| qualified_name(&catalog, it) == name);
-            let key = parent
-                .map(|it| runner.key_to(table, position, it))
-                .transpose()?;
+            let mut tables = catalog.tables();
+            let found = tables.find_map(|it| Some((it, key_named(&catalog, it, name)?)));
+            let key = found.map(|(parent, key)| runner.key_to(table, position, parent, key));
             parents.push(NamedParent {
                 type_value: type_value.to_owned(),
                 name: name.to_owned(),
-                key: key.flatten(),
+                key: key.transpose()?,
             });
         }
         options.keyless = Some(KeylessRule {
@@ -164,8 +162,8 @@ impl Runner {
             .set_named_scope(table.oid, scope, options, freeze)
     }
 
-    /// To be called when a table has been given a primary key. Scope rules may have been waiting for it.
-    pub(crate) fn admit_primary_key(&self, parent: Oid) -> Result<()> {
+    /// To be called when a table has been given a unique key. Scope rules may have been waiting for it.
+    pub(crate) fn admit_unique_key(&self, parent: Oid) -> Result<()> {
         let (catalog, parent) = (self.catalog(), self.table(parent)?);
         for child in catalog
             .tables()
@@ -175,12 +173,12 @@ impl Runner {
             let (Some(scope), Some(rule)) = (child.named_scope(), &mut options.keyless) else {
                 continue;
             };
-            let name = qualified_name(&catalog, &parent);
-            for named in rule.parents.iter_mut().filter(|it| it.name == name) {
+            for named in &mut rule.parents {
                 if catalog.named_parent(named).is_none()
+                    && let Some(key) = key_named(&catalog, &parent, &named.name)
                     && let Some(position) = child.position_of(rule.column)
                 {
-                    named.key = self.key_to(child, position, &parent)?;
+                    named.key = Some(self.key_to(child, position, &parent, key)?);
                 }
             }
             if options != child.scope_options {
@@ -191,11 +189,14 @@ impl Runner {
         Ok(())
     }
 
-    /// Leads a column to the primary key of `parent`. `None` unless that is one column.
-    fn key_to(&self, table: &Table, position: usize, parent: &Table) -> Result<Option<Oid>> {
-        let Some((parent_index, referenced)) = single_key(parent) else {
-            return Ok(None);
-        };
+    /// Leads a column to that of `parent` which has this unique index.
+    fn key_to(
+        &self,
+        table: &Table,
+        position: usize,
+        parent: &Table,
+        (parent_index, referenced): (Oid, usize),
+    ) -> Result<Oid> {
         let (child, key) = (&table.columns[position], &parent.columns[referenced]);
         let (from, to) = (child.data_type.base(), key.data_type.base());
         if !can_coerce(from, to, Coercion::Explicit) {
@@ -216,7 +217,7 @@ impl Runner {
             on_delete: ReferentialAction::NoAction,
             on_delete_columns: Vec::new(),
         };
-        self.transaction.add_nameless_key(table.oid, key).map(Some)
+        self.transaction.add_nameless_key(table.oid, key)
     }
 }
 
@@ -226,6 +227,44 @@ fn single_key(table: &Table) -> Option<(Oid, usize)> {
         .primary_key()
         .filter(|it| it.keys.len() == 1 && !table.is_temporary())?;
     Some((index.oid, index.keys[0].position()?))
+}
+
+/// As in REFERENCES, the column is left out if it is the primary key.
+fn name_of_key(catalog: &Catalog, parent: &Table, column: usize) -> String {
+    let table = qualified_name(catalog, parent);
+    match single_key(parent) {
+        Some((_, primary)) if primary == column => table,
+        _ => format!(
+            "{table} ({})",
+            quote_identifier(&parent.columns[column].name)
+        ),
+    }
+}
+
+/// That name for a rule's parent, unless it is yet to come or has been dropped.
+fn present_name(catalog: &Catalog, parent: &NamedParent) -> Option<String> {
+    let (table, column) = (
+        catalog.named_parent(parent)?,
+        catalog.referenced_column(parent)?,
+    );
+    Some(name_of_key(catalog, table, column))
+}
+
+/// The index and the column that such a name means, if it is of `parent`, and that has the index.
+fn key_named(catalog: &Catalog, parent: &Table, name: &str) -> Option<(Oid, usize)> {
+    let brackets = name.strip_prefix(&qualified_name(catalog, parent))?;
+    if brackets.is_empty() {
+        return single_key(parent);
+    }
+    let mut indexes = parent.indexes.iter();
+    indexes.find_map(|index| {
+        let [key] = &index.keys[..] else { return None };
+        let column = key
+            .position()
+            .filter(|_| index.unique && index.predicate.is_none())?;
+        let wanted = format!(" ({})", quote_identifier(&parent.columns[column].name));
+        (brackets == wanted && !parent.is_temporary()).then_some((index.oid, column))
+    })
 }
 
 fn argument(call: &Call, name: &str) -> Option<usize> {

@@ -6,12 +6,12 @@
 use siding_query::{Calls, Parameters, Prepared};
 use siding_syntax::ast::{self, DataStatement, FunctionBody};
 use siding_tables::Oid;
-use siding_tables::catalog::{BoundBody, Routine, ViewQuery};
+use siding_tables::catalog::{BoundBody, Routine};
 use siding_values::{Error, Result, bail};
 
 use crate::runner::Runner;
 
-fn selection(expr: &ast::Expr) -> DataStatement {
+pub(super) fn selection(expr: &ast::Expr) -> DataStatement {
     let select = ast::Select {
         targets: vec![ast::Target {
             expr: expr.clone(),
@@ -65,11 +65,7 @@ impl Runner {
         }
         let parameters = self.body_parameters(name, routine);
         let (depends_on, calls) = self.dependencies_of(statements, &parameters)?;
-        let pinned = |statement| {
-            self.pinned_using(statement, &calls, |statement| {
-                Prepared::new(self, statement, &parameters)
-            })
-        };
+        let pinned = |statement| self.pinned_statement(statement, &calls, &parameters);
         routine.body = statements
             .iter()
             .map(|statement| format!("{};\n", pinned(statement)))
@@ -99,61 +95,5 @@ impl Runner {
         all.sort_unstable();
         all.dedup();
         Ok((all, calls))
-    }
-
-    /// Gives something a new name, unless stored SQL would then mean something else. Bound bodies are not rewritten, and neither
-    /// is a view where it reads a table's columns through a function.
-    pub(super) fn keeping_bound_bodies(&self, rename: impl FnOnce() -> Result<()>) -> Result<()> {
-        let catalog = self.catalog();
-        let functions = catalog
-            .functions()
-            .filter(|function| !function.routine.depends_on().is_empty());
-        let calls = |query: &ViewQuery| {
-            query
-                .depends_on
-                .iter()
-                .any(|oid| catalog.function(*oid).is_some())
-        };
-        let views = catalog
-            .queries()
-            .filter(|(_, query)| calls(query))
-            .filter_map(|(oid, _)| catalog.relation(oid));
-        let users = functions
-            .map(|it| (it.oid, it.name.as_str()))
-            .chain(views.map(|it| (it.oid(), it.name())));
-        let before: Vec<_> = users
-            .filter_map(|(oid, name)| Some((oid, name, self.meaning(oid)?)))
-            .collect();
-        rename()?;
-        match before
-            .into_iter()
-            .find(|(oid, _, before)| self.meaning(*oid).as_ref() != Some(before))
-        {
-            Some((_, name, _)) => Err(Error::unsupported(format_args!(
-                "renaming what \"{name}\" uses"
-            ))
-            .with_hint("Drop that first, and create it again afterwards.")),
-            None => Ok(()),
-        }
-    }
-
-    /// What a function's body or a view depends on if it is bound now.
-    fn meaning(&self, oid: Oid) -> Option<Vec<Oid>> {
-        let catalog = self.catalog();
-        let (sql, parameters) = match (catalog.function(oid), catalog.query(oid)) {
-            (Some(function), _) => (
-                &function.routine.body,
-                self.body_parameters(&function.name, &function.routine),
-            ),
-            (_, query) => (
-                &query?.sql,
-                Parameters {
-                    used: Some(query?.depends_on.clone()),
-                    ..Parameters::default()
-                },
-            ),
-        };
-        let found = self.dependencies_of(&statements(sql).ok()?, &parameters);
-        found.ok().map(|(dependencies, _)| dependencies)
     }
 }

@@ -547,12 +547,7 @@ impl Runner {
     /// After a column's type has changed, binds again the expressions of `before` that use it, and checks its keys.
     fn rebind_users(&self, before: &Table, position: usize) -> Result<()> {
         let table = self.table(before.oid)?;
-        if let Some(sql) = table.priority.as_ref().and_then(|it| it.condition.as_ref()) {
-            self.priority_condition(&table, sql)?;
-        }
-        if let Some(sql) = table.retention.as_ref().and_then(|it| it.unless.as_ref()) {
-            self.retention_condition(&table, sql)?;
-        }
+        self.rebind_rules(&table)?;
         if let Some(expression) = &before.columns[position].generated {
             self.make_generated(
                 table.oid,

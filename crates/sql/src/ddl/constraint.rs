@@ -251,8 +251,8 @@ impl Runner {
         }))?;
         if matches!(written.kind, ast::ConstraintKind::ForeignKey(_)) {
             self.transaction.admit_foreign_key(table.oid, oid)?;
-        } else if matches!(&written.kind, ast::ConstraintKind::Key(key) if key.primary) {
-            self.admit_primary_key(table.oid)?;
+        } else if matches!(&written.kind, ast::ConstraintKind::Key(_)) {
+            self.admit_unique_key(table.oid)?;
         }
         Ok(())
     }

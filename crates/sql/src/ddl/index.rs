@@ -133,7 +133,10 @@ impl Runner {
             Some(name) if !self.relation_is_new(table.schema, name, create.if_not_exists)? => {
                 Ok(())
             }
-            _ => self.build_index(&table, create, "idx").map(drop),
+            _ if self.build_index(&table, create, "idx")?.unique => {
+                self.admit_unique_key(table.oid)
+            }
+            _ => Ok(()),
         }
     }
 

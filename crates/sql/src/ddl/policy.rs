@@ -11,6 +11,7 @@ use siding_tables::rights::{ADMINISTRATOR, Fact, PUBLIC, Subject, Topic, Value, 
 use siding_tables::{Catalog, Oid, Table, TableLock};
 use siding_values::{Error, Result, Type, bail, error};
 
+use super::bound_body::selection;
 use crate::roles::needs_feature;
 use crate::runner::Runner;
 
@@ -27,6 +28,31 @@ pub fn policy_named(catalog: &Catalog, table: &Table, name: &str) -> Result<Arc<
     })
 }
 
+/// What the stored text of a condition is bound with.
+pub fn parameters_of(catalog: &Catalog, table: &Table, inputs: &[Oid]) -> Parameters {
+    let type_of = |input: &Oid| match table.position_of(*input) {
+        Some(position) => table.columns[position].data_type.clone(),
+        None => siding_query::row_type(catalog, table.oid).unwrap_or(Type::RECORD),
+    };
+    Parameters {
+        types: inputs.iter().map(type_of).collect(),
+        ..Parameters::default()
+    }
+}
+
+/// Stands in for a condition that cannot be had. A permissive policy then shows no row, and a restrictive one hides all.
+pub(super) fn never() -> PolicyCondition {
+    let query = ViewQuery {
+        sql: "SELECT false".to_owned(),
+        columns: Vec::new(),
+        depends_on: Vec::new(),
+    };
+    PolicyCondition {
+        query,
+        inputs: Vec::new(),
+    }
+}
+
 /// Puts parameters in the place of a condition's references to its table.
 struct Inputs<'a> {
     table: &'a Table,
@@ -36,7 +62,7 @@ struct Inputs<'a> {
 
 impl Visitor for Inputs<'_> {
     fn expression(&mut self, expr: &mut ast::Expr) {
-        let ast::Expr::Column(_, place) = expr else {
+        let (ast::Expr::Column(_, place) | ast::Expr::Star(_, place)) = expr else {
             return walk_expression(self, expr);
         };
         if let Some(position) = place.0.and_then(|it| self.references.get(&it)) {
@@ -155,6 +181,29 @@ impl Runner {
         Ok(roles)
     }
 
+    /// Fails if a stored condition no longer works, as after a fork.
+    pub(crate) fn check_condition(&self, table: &Table, condition: &PolicyCondition) -> Result<()> {
+        let catalog = self.catalog();
+        let is_there = |it: &Oid| *it == table.oid || table.position_of(*it).is_some();
+        if !condition.inputs.iter().all(is_there) {
+            bail!(UNDEFINED_COLUMN, "a column that it uses was dropped");
+        }
+        let parameters = Parameters {
+            used: Some(condition.query.depends_on.clone()),
+            ..parameters_of(&catalog, table, &condition.inputs)
+        };
+        for statement in super::statements(&condition.query.sql)? {
+            let plan = Prepared::new(self, &statement, &parameters)?;
+            // A bare NULL or string is bound as text here, and as a boolean where the policy applies.
+            let uses_nothing = condition.query.depends_on.is_empty();
+            let mut results = plan.columns().unwrap_or_default().iter();
+            if !uses_nothing && !results.all(|it| it.ty.base().is(&Type::BOOL)) {
+                bail!(DATATYPE_MISMATCH, "its condition is no longer a boolean");
+            }
+        }
+        Ok(())
+    }
+
     fn policy_condition(&self, table: &Arc<Table>, written: &ast::Expr) -> Result<PolicyCondition> {
         let mut rewriter = Inputs {
             table,
@@ -163,21 +212,9 @@ impl Runner {
         };
         let mut expr = written.clone();
         rewriter.expression(&mut expr);
-        let (inputs, catalog) = (rewriter.inputs, self.catalog());
-        let type_of = |input: &Oid| match table.position_of(*input) {
-            Some(position) => table.columns[position].data_type.clone(),
-            None => siding_query::row_type(&catalog, table.oid).unwrap_or(Type::RECORD),
-        };
-        let parameters = Parameters {
-            types: inputs.iter().map(type_of).collect(),
-            ..Parameters::default()
-        };
-        let select = ast::Select {
-            targets: vec![ast::Target { expr, alias: None }],
-            ..ast::Select::default()
-        };
-        let statement =
-            DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()));
+        let inputs = rewriter.inputs;
+        let parameters = parameters_of(&self.catalog(), table, &inputs);
+        let statement = selection(&expr);
         let bind = |statement: &DataStatement| Prepared::new(self, statement, &parameters);
         let mut plan = bind(&statement).map_err(|_| {
             Error::unsupported("a hidden column or a * of the policy's own table in its condition")
@@ -190,7 +227,7 @@ impl Runner {
         depends_on.extend(inputs.iter().filter(|it| **it != table.oid));
         let query = ViewQuery {
             sql: self
-                .pinned_using(&statement, plan.calls(), bind)
+                .pinned_statement(&statement, plan.calls(), &parameters)
                 .to_string(),
             columns: Vec::new(),
             depends_on,

@@ -2,11 +2,12 @@
 //!
 //! Each branch's statements were checked against that branch alone. So every definition is held to the checks of DDL
 //! again, in the merged schema. One that is outdated is bound anew, as if it were written now. One that fails is dropped,
-//! and listed with its SQL. Tables and the columns that store values always stay.
+//! and listed with its SQL. Tables and the columns that store values always stay, and so do policies.
 //!
 //! A drop does not cascade. The next pass finds what it has broken, and so each loss is listed by itself.
 
 mod parts;
+mod policies;
 mod queries;
 mod types;
 
@@ -49,6 +50,7 @@ impl Runner {
             check.views()?;
             check.functions()?;
             check.parts_of_relations()?;
+            check.policies()?;
         }
         for function in self.catalog().functions() {
             if function.routine.inputs().any(|it| it.default.is_some()) {
@@ -70,7 +72,7 @@ impl Runner {
 }
 
 /// Whether an error is about a definition, rather than about the node or the moment.
-fn is_verdict(error: &Error) -> bool {
+pub(super) fn is_verdict(error: &Error) -> bool {
     const OF_THE_NODE: [&str; 5] = ["40", "53", "57", "58", "XX"];
     error.state != SqlState::LOCK_NOT_AVAILABLE
         && !OF_THE_NODE.contains(&&error.state.as_str()[..2])

@@ -183,8 +183,7 @@ impl Runner {
             Some(Relation::Table(table)) => {
                 crate::names::column_position(&table, old)?;
                 naming::check_column_name(&table, new)?;
-                self.change_column(table.oid, old, |column| column.name = new.to_owned())?;
-                self.check_whole_row_views(table.oid)
+                self.change_column(table.oid, old, |column| column.name = new.to_owned())
             }
             Some(Relation::View(view)) if view.is_partition => {
                 bail!(
@@ -205,8 +204,7 @@ impl Runner {
                 };
                 column.0 = new.to_owned();
                 naming::check_distinct(renamed.query.columns.iter().map(|(name, _)| name))?;
-                self.store(Definition::View(renamed))?;
-                self.check_whole_row_views(view.oid)
+                self.store(Definition::View(renamed))
             }
             Some(_) => bail!(
                 WRONG_OBJECT_TYPE,

@@ -340,7 +340,12 @@ impl Runner {
         cascade: bool,
     ) -> Result<()> {
         self.check_may_write("TRUNCATE TABLE")?;
-        let tables = self.tables_to_truncate(names, cascade)?;
+        let mut names = names.to_vec();
+        // `pg_restore --jobs` says ONLY of each table that it has just created, and means all of its rows.
+        if self.values().is_restoring() && self.depth.get() == 0 {
+            names.iter_mut().for_each(|it| it.only.0 = false);
+        }
+        let tables = self.tables_to_truncate(&names, cascade)?;
         for table in &tables {
             self.check_any(table.oid, &[Privilege::Truncate])?;
             self.transaction.require_writable(&self.catalog(), table)?;

@@ -194,7 +194,7 @@ impl Runner {
                 check_label(&found.labels, to)?;
                 self.transaction
                     .require_label_unused_by_rules(definition.oid, from)?;
-                self.keeping_bound_bodies(|| self.store(Definition::Enum(definition)))
+                self.store(Definition::Enum(definition))
             }
         }
     }

@@ -2,18 +2,22 @@
 
 use siding_query::{Parameters, Prepared, has_option};
 use siding_syntax::ast::{self, DataStatement};
-use siding_tables::catalog::{
-    Definition, ObjectKind, Relation, TEMPORARY_SCHEMA, View, ViewQuery, row_type_oid,
-};
+use siding_tables::catalog::{Definition, ObjectKind, Relation, TEMPORARY_SCHEMA, View, ViewQuery};
 use siding_tables::{Oid, TableLock, Wait};
-use siding_values::{Error, Result, bail, error};
+use siding_values::{Result, bail, error};
 
-use super::column::{check_storable, contains_type, named_outputs};
+use super::column::{check_storable, named_outputs};
 use super::naming;
 use crate::names::undefined_relation;
 use crate::runner::Runner;
 
 const INVOKER: &str = "security_invoker";
+
+/// Gives a view the rights of whoever reads it.
+pub fn lend_nothing(view: &mut View) {
+    view.options.retain(|(name, _)| name != INVOKER);
+    view.options.push((INVOKER.into(), "true".into()));
+}
 
 impl Runner {
     pub(super) fn create_view(&self, create: &ast::CreateView) -> Result<()> {
@@ -60,17 +64,15 @@ impl Runner {
         };
         // A dump gives some views their owners first, and their queries later.
         if self.values().is_restoring() && old.is_some_and(|old| has_option(old, INVOKER)) {
-            self.store_lending_nothing(view)?;
+            self.store_lending_nothing(view)
         } else {
-            self.store(Definition::View(view))?;
+            self.store(Definition::View(view))
         }
-        self.check_whole_row_views(oid)
     }
 
     /// Stores `view` so that it has the rights of whoever reads it.
     pub(super) fn store_lending_nothing(&self, mut view: View) -> Result<()> {
-        view.options.retain(|(name, _)| name != INVOKER);
-        view.options.push((INVOKER.into(), "true".into()));
+        lend_nothing(&mut view);
         self.store(Definition::View(view))
     }
 
@@ -93,43 +95,7 @@ impl Runner {
         self.store(Definition::View(View {
             is_partition: true,
             ..View::clone(&view)
-        }))?;
-        self.check_whole_row_views(view.oid)
-    }
-
-    /// After a relation's columns have changed. The catalog cannot always rewrite a view that uses its whole rows.
-    pub(super) fn check_whole_row_views(&self, relation: Oid) -> Result<()> {
-        let catalog = self.catalog();
-        for view in catalog.views().filter(|it| it.is_partition) {
-            if view.query.depends_on.contains(&relation) {
-                self.check_whole_row_views(view.oid)?;
-            }
-        }
-        let wanted = row_type_oid(relation);
-        let holds_rows = |used: &Oid| {
-            let row_type = siding_query::row_type(&catalog, *used).filter(|_| *used != relation);
-            *used == wanted || row_type.is_some_and(|it| contains_type(&it, wanted))
-        };
-        for view in catalog.views() {
-            if !view.query.depends_on.iter().any(holds_rows) {
-                continue;
-            }
-            let name = ast::Name::qualified(catalog.schema_name(view.schema), &view.name);
-            let select = ast::Select {
-                from: vec![ast::FromItem::Table { name, alias: None }],
-                ..Default::default()
-            };
-            let statement =
-                DataStatement::Query(Box::new(ast::QueryBody::Select(Box::new(select)).into()));
-            if Prepared::new(self, &statement, &Parameters::default()).is_err() {
-                let error = Error::unsupported(format_args!(
-                    "this change while view \"{}\" uses whole rows",
-                    view.name
-                ));
-                return Err(error.with_hint("Drop the view first, and create it again afterwards."));
-            }
-        }
-        Ok(())
+        }))
     }
 
     /// The `stored` query of a view, in a form that keeps its meaning if this release writes it. Only its writer tells that a
@@ -169,9 +135,7 @@ impl Runner {
         columns
             .iter()
             .try_for_each(|(name, ty)| check_storable(name, ty))?;
-        let pinned = self.pinned_using(&statement, plan.calls(), |statement| {
-            Prepared::new(self, statement, &Parameters::default())
-        });
+        let pinned = self.pinned_statement(&statement, plan.calls(), &Parameters::default());
         let query = ViewQuery {
             sql: pinned.to_string(),
             columns,

@@ -200,6 +200,11 @@ fn row_variables() -> Vec<Variable> {
         .collect()
 }
 
+/// What a trigger's WHEN is bound with.
+pub fn parameters_of_trigger(row_type: &Type) -> siding_query::Parameters {
+    parameters_of_condition(row_variables(), row_type)
+}
+
 fn parameters_of_condition(variables: Vec<Variable>, row_type: &Type) -> siding_query::Parameters {
     siding_query::Parameters {
         types: vec![row_type.clone(); 2],

@@ -494,7 +494,7 @@ impl Reader<'_> {
             tag.push('x');
         }
         text.add(
-            self.bound_body(routine)
+            self.bound_body(function.name, routine)
                 .unwrap_or_else(|| format!("AS {tag}${}{tag}$", routine.body)),
         )
         .add("\n");

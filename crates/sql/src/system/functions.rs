@@ -337,7 +337,7 @@ fn definitions(library: &mut Library) {
         let reader = reader(call)?;
         Ok(reader
             .routine(call.oid(0))
-            .and_then(|found| reader.bound_body(&found.routine))
+            .and_then(|found| reader.bound_body(found.name, &found.routine))
             .into())
     });
     stable(library, &["pg_get_functiondef(oid) -> text"], |call| {

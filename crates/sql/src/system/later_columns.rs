@@ -63,7 +63,7 @@ impl Visitor for Wrapper<'_> {
     }
 }
 
-fn label_of(source: &FromItem) -> Option<String> {
+pub(super) fn label_of(source: &FromItem) -> Option<String> {
     let (alias, own) = match source {
         FromItem::Table { name, alias } => (alias, Some(name.name.clone())),
         FromItem::Functions {

@@ -2,8 +2,8 @@
 
 use crate::roles::kind_of;
 use siding_tables::catalog::{
-    Constraint, ConstraintKind, Deferral, Index, IndexKey, KeySource, ReferentialAction, Relation,
-    ReplicaIdentity, Timing, Trigger,
+    Constraint, ConstraintKind, Deferral, Index, IndexKey, KeySource, Materialized,
+    ReferentialAction, Relation, ReplicaIdentity, Timing, Trigger, View,
 };
 use siding_tables::rights::{Kind, Place, Subject, Topic};
 use siding_tables::{Oid, Table};
@@ -85,11 +85,15 @@ impl Reader<'_> {
                         .constraints
                         .iter()
                         .filter(|found| matches!(found.kind, ConstraintKind::Check(_)));
+                    // A restore would fill it with what the superuser can read.
+                    let is_filled = |view: &Materialized| {
+                        view.populated && !self.is_dumped_without_owner(table.oid)
+                    };
                     set!(rows,
                         relhasindex: !table.indexes.is_empty(), relchecks: checks.count(),
                         relreplident: replica_identity_letter(table.advice.replica_identity),
                         reloptions: options(&table.options),
-                        relispopulated: table.materialized.as_ref().is_none_or(|view| view.populated),
+                        relispopulated: table.materialized.as_ref().is_none_or(is_filled),
                     );
                 }
                 Origin::User(Relation::Index(index)) => {
@@ -98,6 +102,10 @@ impl Reader<'_> {
                     );
                 }
                 Origin::User(Relation::View(view)) => {
+                    let mut view = View::clone(view);
+                    if self.is_dumped_without_owner(view.oid) {
+                        crate::ddl::lend_nothing(&mut view);
+                    }
                     set!(rows, reloptions: options(&view.options))
                 }
                 Origin::User(Relation::Sequence(_)) => set!(rows, relpages: 1, reltuples: 1.0f32),

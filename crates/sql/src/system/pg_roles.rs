@@ -49,6 +49,25 @@ impl Reader<'_> {
         shown_owner(&self.rights, self.rights.owner(object))
     }
 
+    /// Whether a dump must keep a view or a function from lending its owner's rights. It has none to lend here, and the owner
+    /// that the dump can name is a superuser.
+    pub(super) fn is_dumped_without_owner(&self, object: Oid) -> bool {
+        let rights = &self.rights;
+        if !self.runner.values().is_dumping() || !rights.is_enabled() {
+            return false;
+        }
+        match (rights.stated_owner(object), self.catalog.function(object)) {
+            (Some(owner), _) => owner != ADMINISTRATOR && rights.name(owner).is_none(),
+            // It only goes by a name.
+            (None, Some(function)) => {
+                let name = function.routine.owner.as_ref();
+                let named = name.and_then(|it| rights.role_named(it));
+                named.is_none_or(|it| rights.has(it, Attribute::Superuser))
+            }
+            (None, None) => false,
+        }
+    }
+
     pub(super) fn owner_name(&self, object: Oid) -> String {
         self.name_in_acl(OWNER, self.owner(object))
     }
@@ -200,6 +219,10 @@ impl Reader<'_> {
 
     pub(super) fn pg_policy(&self, rows: &mut Rows) {
         for policy in self.catalog.policies() {
+            // It applies to nobody, and SQL cannot say so.
+            if self.runner.values().is_dumping() && self.roles_of_policy(policy).is_empty() {
+                continue;
+            }
             let tree = |part, it: &Option<PolicyCondition>| {
                 it.as_ref().map(|_| node_tree(part, policy.oid))
             };

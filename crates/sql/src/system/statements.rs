@@ -12,7 +12,7 @@ use siding_values::quote_identifier;
 use super::Reader;
 use crate::runner::Runner;
 
-/// For a view with its indexes and triggers, or for an index, a constraint, a trigger, a generated column or a function.
+/// For a view with its indexes and triggers, or for an index, a constraint, a trigger, a generated column, a policy or a function.
 pub(crate) fn statements_for(runner: &Runner, catalog: Arc<Catalog>, oid: Oid) -> Option<String> {
     Reader {
         catalog,
@@ -46,6 +46,7 @@ impl Reader<'_> {
                 if column.not_null { " NOT NULL" } else { "" }
             ),
             Definition::Trigger(trigger) => self.trigger_definition(&trigger, Brackets::All)?,
+            Definition::Policy(policy) => self.policy_statement(&policy)?,
             Definition::Function(_) => self.function_definition(&self.routine(oid)?),
             Definition::View(view) => self.view_statements("VIEW", oid, &view.query)?,
             Definition::Table(table) => {

@@ -59,6 +59,16 @@ fn rewritten_query(
 
 /// Rewrites a stored statement so that, even if it is stored anew, it means what it meant when it came to depend on these objects.
 pub(super) fn qualify(reader: &Reader, depends_on: &[Oid], statement: &mut DataStatement) {
+    let parameters = Parameters {
+        used: Some(depends_on.to_vec()),
+        ..Parameters::default()
+    };
+    qualify_with(reader, &parameters, statement);
+}
+
+/// The same for one that is bound with these parameters, which name the objects.
+fn qualify_with(reader: &Reader, parameters: &Parameters, statement: &mut DataStatement) {
+    let depends_on = parameters.used.as_deref().unwrap_or_default();
     // Only a trial shows which names stay without a qualifier.
     let mut trial = Qualifier::new(reader, depends_on);
     trial.statement(&mut statement.clone());
@@ -68,25 +78,21 @@ pub(super) fn qualify(reader: &Reader, depends_on: &[Oid], statement: &mut DataS
     let has_bare_calls = depends_on
         .iter()
         .any(|it| reader.catalog.may_be_stored_bare(*it));
-    if is_dumping || has_bare_calls || qualifier.foreseen.iter().any(|it| it.may_give_rows) {
-        let parameters = Parameters {
-            used: Some(depends_on.to_vec()),
-            ..Parameters::default()
-        };
-        if let Ok(plan) = Prepared::new(reader.runner, statement, &parameters) {
-            qualifier.row_functions = plan.row_functions().to_vec();
-            qualifier.calls = plan
-                .calls()
-                .iter()
-                .map(|(offset, it)| (*offset, it.oid))
-                .collect();
-            if is_dumping {
-                super::resolutions::Resolutions {
-                    reader,
-                    plan: &plan,
-                }
-                .statement(statement);
+    if (is_dumping || has_bare_calls || qualifier.foreseen.iter().any(|it| it.may_give_rows))
+        && let Ok(plan) = Prepared::new(reader.runner, statement, parameters)
+    {
+        qualifier.row_functions = plan.row_functions().to_vec();
+        qualifier.calls = plan
+            .calls()
+            .iter()
+            .map(|(offset, it)| (*offset, it.oid))
+            .collect();
+        if is_dumping {
+            super::resolutions::Resolutions {
+                reader,
+                plan: &plan,
             }
+            .statement(statement);
         }
     }
     qualifier.statement(statement);
@@ -98,14 +104,16 @@ impl Reader<'_> {
     }
 
     /// A `RETURN` or `BEGIN ATOMIC` body.
-    pub(super) fn bound_body(&self, routine: &Routine) -> Option<String> {
+    pub(super) fn bound_body(&self, name: &str, routine: &Routine) -> Option<String> {
         let (body, mut statements) = (
             routine.bound_body.as_ref()?,
             crate::ddl::statements(&routine.body).ok()?,
         );
-        statements
-            .iter_mut()
-            .for_each(|statement| qualify(self, &body.depends_on, statement));
+        let parameters = self.runner.body_parameters(name, routine);
+        for statement in &mut statements {
+            self.pass_later_columns_of_targets(statement, name, routine);
+            qualify_with(self, &parameters, statement);
+        }
         Some(match &mut statements[..] {
             [DataStatement::Query(query)] if body.is_return => {
                 format!("RETURN {}", first_select(query)?.targets.first()?.expr)
@@ -509,6 +517,30 @@ impl<'a> Qualifier<'a> {
         Some(left)
     }
 
+    /// Keeps a star in RETURNING to the columns that the written table had.
+    fn expand_returning(&mut self, statement: &mut DataStatement) {
+        let (table, others, returning) = match statement {
+            DataStatement::Insert(it) => (&it.table, &[][..], &mut it.returning),
+            DataStatement::Update(it) => (&it.table, &it.from[..], &mut it.returning),
+            DataStatement::Delete(it) => (&it.table, &it.using[..], &mut it.returning),
+            DataStatement::Query(_) | DataStatement::Merge(_) => return,
+        };
+        let Some(relation) = self.relation(&table.name) else {
+            return;
+        };
+        let label = table.alias.as_ref().unwrap_or(&table.name.name);
+        let mut scope = vec![(label.clone(), self.columns(&relation))];
+        let mut is_known = true;
+        for source in others {
+            is_known &= self.add_to_scope(source, &mut scope);
+        }
+        self.tables.clone_from(&scope);
+        self.scope = is_known.then_some(scope);
+        let targets = std::mem::take(returning).into_iter();
+        *returning = targets.flat_map(|it| self.expand(it)).collect();
+        self.scope = None;
+    }
+
     fn expand(&self, target: Target) -> Vec<Target> {
         let qualifiers = match &target.expr {
             Expr::Star(qualifiers, _) if !qualifiers.is_empty() || self.scope.is_some() => {
@@ -549,6 +581,7 @@ impl Visitor for Qualifier<'_> {
     fn statement(&mut self, statement: &mut DataStatement) {
         let mut with = statement.with_mut().take();
         self.within(&mut with, |visitor| {
+            visitor.expand_returning(statement);
             visit::walk_statement(visitor, statement);
             let mut loose_names = LooseNames::default();
             loose_names.statement(statement);

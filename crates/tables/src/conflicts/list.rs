@@ -99,7 +99,15 @@ impl Snapshot {
 
     /// The tables with rows that are listed for breaking a constraint.
     pub fn tables_that_break_constraints(&self) -> Result<BTreeSet<Oid>> {
-        const KINDS: [&str; 5] = ["check", "exclusion", "foreign_key", "not_null", "unique"];
+        // A value that is listed as `schema` reads as NULL, which a constraint may forbid.
+        const KINDS: [&str; 6] = [
+            "check",
+            "exclusion",
+            "foreign_key",
+            "not_null",
+            "schema",
+            "unique",
+        ];
         let mut tables = BTreeSet::new();
         for conflict in self.conflicts(&ConflictQuery::default())? {
             let conflict = conflict?;

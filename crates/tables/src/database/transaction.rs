@@ -121,6 +121,8 @@ struct State {
     is_restoring: bool,
     /// The tables that it may not restore, since its role does not own them.
     others_tables: Vec<Oid>,
+    /// What the labels of the tables that it has restored rows to say of those.
+    dumped_scopes: BTreeMap<Oid, dumped_children::DumpedScopes>,
     /// Whether policies have limited one of its statements.
     is_under_policies: bool,
     /// How many advisory locks it has taken for itself.

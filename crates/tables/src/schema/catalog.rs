@@ -34,7 +34,7 @@ pub use later_names::is_later_type;
 pub(crate) use objects::Digest;
 pub use parts::is_unfit;
 pub use replication::{KeylessRule, Mode, NamedParent, NamedScope, Replication, ScopeOptions};
-pub use spelling::mentions_column;
+pub use spelling::{has_whole_name, mentions_column};
 
 /// The schema `public`, which every database starts with.
 pub const PUBLIC_SCHEMA: Oid = 2200;

@@ -56,7 +56,7 @@ fn views_from_the_bottom(catalog: &Catalog) -> Vec<Oid> {
 ///
 /// A function's namesakes and a table's new primary key stand in for those that are gone. Nothing does for a relation or a
 /// column: one that has its name may hold anything.
-fn stand_ins(catalog: &Catalog, used: &[Oid]) -> Result<Option<Vec<Oid>>> {
+pub(super) fn stand_ins(catalog: &Catalog, used: &[Oid]) -> Result<Option<Vec<Oid>>> {
     let mut usable = None;
     for (kind, name) in used.iter().filter_map(|it| catalog.lost(*it)) {
         let usable = usable.get_or_insert_with(|| used.to_vec());

@@ -71,11 +71,18 @@ impl Transaction {
 
     /// Runs `statement`, and tells which of those it has had a part in.
     pub fn noting_definitions<T>(&self, statement: impl FnOnce() -> T) -> (T, BTreeSet<Oid>) {
+        let (outcome, mut changed) = self.noting_all_definitions(statement);
+        changed.retain(|oid| !is_temporary(*oid));
+        (outcome, changed)
+    }
+
+    /// The same with the temporary objects.
+    pub fn noting_all_definitions<T>(&self, statement: impl FnOnce() -> T) -> (T, BTreeSet<Oid>) {
         let earlier = self.state.lock().definitions.len();
         let outcome = statement();
         let state = self.state.lock();
         let changed = state.definitions.iter().skip(earlier).map(|it| it.1);
-        (outcome, changed.filter(|oid| !is_temporary(*oid)).collect())
+        (outcome, changed.collect())
     }
 
     /// Runs one statement of DDL. All that it does to an object which it creates is part of that creation.

@@ -93,6 +93,17 @@ impl Transaction {
             );
             return Err(error.with_hint("Give it another rule first, or call siding.unset_scope if every tablet is to have all of its rows."));
         }
+        // A rule outlasts its key, also while it waits.
+        if mode != Mode::Depots
+            && let Some(key) = self.catalog().dropped_key_of_rule(&table)
+        {
+            return self.place(
+                &table,
+                ScopeRule::Parent(key.oid),
+                (Some(mode), scope),
+                freeze,
+            );
+        }
         self.place_by_name(&table, Some(mode), scope.or(lost_rule), freeze)
     }
 

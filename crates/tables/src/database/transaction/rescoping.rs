@@ -477,7 +477,8 @@ impl Transaction {
         let (mut scan, mut row) = (latest.scan(table, columns)?, table.empty_row());
         while !columns.is_empty() && scan.next(&mut row)?.is_some() {
             if let Some(position) = columns.iter().find(|position| row[**position].is_null()) {
-                return Err(Violation { catalog, table }.null_scope(*position));
+                let refusal = Violation { catalog, table }.null_scope(*position);
+                return self.unless_restored(table.oid, Err(refusal));
             }
         }
         Ok(())

@@ -73,14 +73,35 @@ impl Transaction {
         is_restoring && self.holds_everything()
     }
 
-    /// Where such a row waits, if no foreign key forbids it. It is listed meanwhile, and the upkeep moves it once its parent has come.
-    pub(super) fn place_of_early_child(
+    /// Where a restored row goes if its table's rule cannot say. One with no scope stays on the depots.
+    pub(super) fn place_of_restored_row(
         &self,
         table: &Arc<Table>,
         values: &[Value],
     ) -> Result<Option<Location>> {
-        let Some(key) = scopes::key_for(table, values).filter(|_| self.takes_early_children())
-        else {
+        if !self.takes_early_children() {
+            return Ok(None);
+        }
+        let mut deciding = scopes::deciding_columns(table).iter();
+        if deciding.any(|it| values[*it].is_null())
+            && !table.scope_options.nulls_everywhere
+            && self.take_listed_rows(table.oid)?
+        {
+            return Ok(Some(Location::of(ScopeId::DEPOTS)));
+        }
+        match self.place_of_dumped_child(table, values)? {
+            None => self.place_of_early_child(table, values),
+            place => Ok(place),
+        }
+    }
+
+    /// Where a row waits that is restored before its parent, if no foreign key forbids it. It is listed meanwhile, and the upkeep moves it once its parent has come.
+    fn place_of_early_child(
+        &self,
+        table: &Arc<Table>,
+        values: &[Value],
+    ) -> Result<Option<Location>> {
+        let Some(key) = scopes::key_for(table, values) else {
             return Ok(None);
         };
         let catalog = self.catalog();

@@ -158,7 +158,7 @@ impl Transaction {
         self.unless_restored(table.oid, self.complete(table, None, values, context))?;
         let mut location = self.under_former_parent(table, values)?;
         if location.is_none() {
-            location = self.place_of_early_child(table, values)?;
+            location = self.place_of_restored_row(table, values)?;
         }
         self.insert_completed(table, values, location, context)
     }

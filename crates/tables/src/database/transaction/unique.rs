@@ -165,8 +165,9 @@ impl Transaction {
         let Some(other) = self.claim(table, index, (key, values), Some(change.row))? else {
             return Ok(());
         };
-        // A restore fills such a view after it has made its indexes.
-        if table.materialized.is_some() && self.take_listed_rows(table.oid)? {
+        // A restore may fill a table after it has made its indexes. Rows that were there before are no part of the dump.
+        let is_restored_too = || self.latest().own_write(table, other).is_some();
+        if self.takes_early_children() && is_restored_too() && self.take_listed_rows(table.oid)? {
             return Ok(());
         }
         // In no serial order could a transaction find a key free and then taken.

@@ -203,6 +203,11 @@ impl Catalog {
             .map(Arc::new)
     }
 
+    /// The same by its OID.
+    pub(super) fn scope_key(&self, table: &Table, key: Oid) -> Option<Constraint> {
+        self.resolve_scope_key(key, &self.stored_columns(table.oid))
+    }
+
     /// Dropped tables count, since a view still has the rows that were made from them.
     /// A rule that was taken away counts too, since the view may still have rows from that time.
     fn has_scoped_table(&self, sources: &Sources) -> bool {

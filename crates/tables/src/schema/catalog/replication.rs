@@ -1,8 +1,10 @@
 //! Which nodes have and write a table's rows, beyond what its scope rule says.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Catalog, Definition, Oid, ScopeRule, Table, TableDefinition};
+use super::{Catalog, Constraint, Definition, Oid, ScopeRule, Table, TableDefinition};
 use crate::schema::scopes::lineage;
 
 /// Part of a table's definition. Each field has its own cell, so in a fork no change of one undoes that of another.
@@ -86,7 +88,8 @@ pub struct KeylessRule {
 pub struct NamedParent {
     /// What the type column has for this table, as text.
     pub type_value: String,
-    /// The table's qualified name at the call. It counts only while `key` leads nowhere.
+    /// The table's qualified name at the call, with a column in brackets unless that was its primary key. It counts only while
+    /// `key` leads nowhere.
     pub name: String,
     /// A foreign key with no name, which was dropped as it was made. A dump has the rule before there can be one.
     pub key: Option<Oid>,
@@ -148,6 +151,23 @@ impl Table {
         waiting.filter(|it| self.position_of(it.column).is_some())
     }
 
+    /// The foreign key that is `wanted`, or else one that leads from the same columns to the same.
+    fn standing_for(&self, wanted: &Constraint) -> Option<&Arc<Constraint>> {
+        let wanted_key = wanted.foreign_key()?;
+        let is_alike = |it: &&Arc<Constraint>| {
+            it.foreign_key().is_some_and(|key| {
+                (key.parent, &key.columns, &key.parent_columns)
+                    == (
+                        wanted_key.parent,
+                        &wanted_key.columns,
+                        &wanted_key.parent_columns,
+                    )
+            })
+        };
+        let alike = self.constraints.iter().filter(is_alike);
+        alike.min_by_key(|it| it.oid != wanted.oid)
+    }
+
     pub(crate) fn name_scope(&self, rule: ScopeRule) -> Option<NamedScope> {
         let (position, key) = match rule {
             ScopeRule::Global | ScopeRule::Depots | ScopeRule::Local => return None,
@@ -159,6 +179,8 @@ impl Table {
                 }
                 let constraint = self.constraint(oid).or(self.scope_key.as_ref())?;
                 let key = constraint.foreign_key()?;
+                // The rule outlasts its key, which may have been added again under another name.
+                let constraint = self.standing_for(constraint).unwrap_or(constraint);
                 // `set_scope_parent` chooses the shortest key that has the column, so name one that leads here.
                 let is_in_rival = |position: &&usize| {
                     self.foreign_keys().any(|(_, other)| {
@@ -214,6 +236,74 @@ impl Catalog {
     /// `None` while the table is yet to come, and once it is dropped.
     pub fn named_parent(&self, parent: &NamedParent) -> Option<&Table> {
         Some(self.table(self.parent_ever(parent.key?)?)?)
+    }
+
+    /// The dropped foreign key that a table's waiting rule names, if it can still decide scopes.
+    pub(crate) fn dropped_key_of_rule(&self, table: &Table) -> Option<Arc<Constraint>> {
+        let scope = table.named_scope()?;
+        let (name, position) = (scope.key.as_ref()?, table.position_of(scope.column)?);
+        if name.is_empty() || scope.rule_in(table).is_some() {
+            return None;
+        }
+        let dropped = self.objects.parts(table.oid).filter_map(|part| {
+            let Some(Definition::Constraint(key)) = &part.definition else {
+                return None;
+            };
+            let key = self.scope_key(table, Some(key).filter(|it| it.name == *name)?.oid)?;
+            let has_column = key.foreign_key()?.columns.contains(&position);
+            has_column.then(|| (part.created_at(), key))
+        });
+        Some(Arc::new(dropped.max_by_key(|it| it.0)?.1))
+    }
+
+    /// A table's scope rule in a form that another database can be given: it names no key and no table that has been dropped,
+    /// as long as the rule works without them.
+    pub fn stated_scope(&self, table: &Table) -> Option<(NamedScope, Option<KeylessRule>)> {
+        let mut scope = table.named_scope()?;
+        if let Some(rule) = &table.scope_options.keyless {
+            let mut stated = rule.clone();
+            let is_of_use = |it: &NamedParent| {
+                it.key
+                    .is_none_or(|key| self.scope_key(table, key).is_some())
+            };
+            if stated.parents.iter().any(is_of_use) {
+                stated.parents.retain(is_of_use);
+            }
+            return Some((scope, Some(stated)));
+        }
+        let key = match table.scope {
+            ScopeRule::Depots => self.dropped_key_of_rule(table),
+            _ => table.scope_key.clone(),
+        };
+        let Some(key) = key else {
+            return Some((scope, None));
+        };
+        if let Some(standing) = table.standing_for(&key) {
+            scope.key = Some(standing.name.clone());
+        } else if key.foreign_key()?.columns.len() == 1 {
+            scope.key = Some(String::new());
+            let parent = NamedParent {
+                type_value: String::new(),
+                name: String::new(),
+                key: Some(key.oid),
+            };
+            let rule = KeylessRule {
+                column: scope.column,
+                type_column: None,
+                parents: vec![parent],
+            };
+            return Some((scope, Some(rule)));
+        }
+        Some((scope, None))
+    }
+
+    /// The column of its table that a parent is found by. `None` while the table is yet to come, and once either is dropped.
+    pub fn referenced_column(&self, parent: &NamedParent) -> Option<usize> {
+        let Definition::Constraint(constraint) = self.objects.any(parent.key?)? else {
+            return None;
+        };
+        let column = *constraint.foreign_key()?.parent_columns.first()?;
+        self.named_parent(parent)?.position_of(column as Oid)
     }
 
     /// The table that a foreign key leads to. Either may have been dropped.

@@ -480,7 +480,7 @@ fn may_mention(sql: &str, name: &str) -> bool {
 }
 
 /// Whether `sql` has `name`, in quotes or not, other than as a part of a longer name.
-fn has_whole_name(sql: &str, name: &str) -> bool {
+pub fn has_whole_name(sql: &str, name: &str) -> bool {
     let [sql, name] = [sql, name].map(|it| it.replace('"', ""));
     let is_of_name = |it: char| it.is_alphanumeric() || it == '_';
     sql.match_indices(&name).any(|(at, _)| {
