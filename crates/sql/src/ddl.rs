@@ -154,7 +154,9 @@ impl Runner {
         tag: Cow<'static, str>,
     ) -> Result<Cow<'static, str>> {
         self.authorize(statement)?;
-        self.keeping_meanings(statement, || self.run_authorized(statement, inputs, tag))
+        self.keeping_meanings(statement, || {
+            self.run_authorized(statement, inputs, tag.clone())
+        })
     }
 
     fn run_authorized(

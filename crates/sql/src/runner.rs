@@ -117,6 +117,7 @@ impl Runner {
         transaction.set_replica(values.is_replica);
         let is_restoring = values.is_restoring();
         transaction.set_restoring(is_restoring);
+        transaction.set_dumping(values.default_modes.read_only && values.is_dumping());
         let runner = Self {
             session: Rc::clone(session),
             transaction,
@@ -195,9 +196,6 @@ impl Runner {
         if self.transaction.isolation() != Isolation::ReadCommitted {
             self.has_queried.set(true);
             self.transaction.snapshot();
-            if self.is_pg_dump() {
-                self.transaction.take_snapshots_schema();
-            }
         }
     }
 
@@ -268,6 +266,7 @@ impl Runner {
             .interrupt()
             .set_lock_timeout(values.lock_timeout);
         self.values.replace(values);
+        self.transaction.set_dumping(self.is_pg_dump());
         if is_restoring {
             self.limit_restoring();
         }
@@ -333,6 +332,7 @@ impl Runner {
             self.transaction.set_isolation(new.isolation())?;
         }
         self.modes.set(new);
+        self.transaction.set_dumping(self.is_pg_dump());
         Ok(())
     }
 

@@ -425,6 +425,7 @@ impl Binder<'_> {
 
     fn cast(&mut self, operand: &ast::Expr, target: &ast::TypeName) -> Result<Expr> {
         let ty = self.data_type(target)?;
+        self.note_cast(operand, &ty);
         let (operand, position) = match operand {
             ast::Expr::Array(items, position)
                 if ty.is(&Type::OIDVECTOR) || ty.is(&Type::INT2VECTOR) =>

@@ -35,6 +35,8 @@ enum Referent {
     Parameter(usize),
     /// The OID of a table's column, or else a position.
     Field(usize),
+    /// The fields that the values of a `ROW(...)` or a string go to, which are matched by position.
+    Fields(Vec<Referent>),
     /// `None` for a built-in one, which the types of its arguments choose.
     Function(Option<Oid>),
 }
@@ -151,6 +153,17 @@ impl Binder<'_> {
             let position = fields.iter().position(|it| it.name == name);
             binder.field_at(record, position.unwrap_or(usize::MAX))
         });
+    }
+
+    pub(super) fn note_cast(&mut self, operand: &ast::Expr, ty: &Type) {
+        if let ast::Expr::Row(_) | ast::Expr::Literal(ast::Literal::String(_), _) = operand
+            && let Some(fields) = ty.base().fields()
+        {
+            let positions = 0..fields.len();
+            self.note(|binder| {
+                Referent::Fields(positions.map(|it| binder.field_at(ty, it)).collect())
+            });
+        }
     }
 
     /// A table's columns move up when one is dropped.

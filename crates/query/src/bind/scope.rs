@@ -189,10 +189,10 @@ impl Item {
                 "tableoid of a table that was imported with partitions",
             )),
             (None, ..) if let (TABLE_OID, WholeRow::Relation(oid)) = (name, &self.whole_row) => {
-                Ok(Some(Column::new(
-                    name,
-                    self.where_present(Expr::constant(*oid, Type::OID)),
-                )))
+                Ok(Some(Column {
+                    entry: self.entry.map(|it| (it, None)),
+                    ..Column::new(name, self.where_present(Expr::constant(*oid, Type::OID)))
+                }))
             }
             (found, ..) => Ok(found.or_else(|| self.hidden_column(name)).cloned()),
         }

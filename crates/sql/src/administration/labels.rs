@@ -69,7 +69,9 @@ pub fn labels<'c>(runner: &Runner, catalog: &'c Catalog) -> Result<Vec<(&'c Rela
                 .or_default()
                 .push(vec!["children".to_owned(), list]);
         }
-        for table in broken {
+        // A restore fills a materialized view anew, and takes no label for it.
+        let is_plain = |it: &Oid| catalog.query(*it).is_none();
+        for table in broken.into_iter().filter(is_plain) {
             entries
                 .entry(table)
                 .or_default()

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use siding_syntax::parse_expression;
+use siding_syntax::visit::{Visitor, walk_expression};
+use siding_syntax::{ast, parse_expression};
 use siding_tables::catalog::{
     Column, ConstraintKind, Definition, Expression, KeySource, Relation, TEMPORARY_SCHEMA,
     UserType, array_type_oid, row_type_oid,
@@ -414,6 +415,7 @@ impl Runner {
                     .filter(|(extension, _)| extension.oid == oid);
                 own.flat_map(|(_, available)| &available.ty)
                     .for_each(|ty| found.add_users_of_type(catalog, ty.oid()));
+                found.add_others(queries_using_extension(catalog, oid));
                 for name in functions_of_extension(catalog, oid) {
                     for function in siding_values::builtins().named(name) {
                         found.add_users_in_expressions(self, catalog, function.oid, name);
@@ -630,6 +632,61 @@ impl Runner {
 fn functions_of_extension(catalog: &Catalog, oid: Oid) -> Vec<&'static str> {
     let own = crate::extensions::installed(catalog).find(|(extension, _)| extension.oid == oid);
     own.map_or(Vec::new(), |(_, available)| available.own_functions())
+}
+
+/// The views, routines and policies that call an extension's functions, or name its type. Those are built in, and so in no `depends_on`.
+fn queries_using_extension(catalog: &Catalog, extension: Oid) -> Vec<Oid> {
+    struct Search<'a> {
+        functions: Vec<&'a str>,
+        types: &'a [String],
+        is_found: bool,
+    }
+
+    impl Visitor for Search<'_> {
+        fn expression(&mut self, expr: &mut ast::Expr) {
+            self.is_found |=
+                matches!(expr, ast::Expr::Call(call) if self.functions.contains(&&*call.name.name));
+            walk_expression(self, expr);
+        }
+
+        fn type_name(&mut self, ty: &mut ast::TypeName) {
+            self.is_found |= ty.name.schema.as_deref() == Some("pg_catalog")
+                && self.types.iter().any(|it| *it == ty.name.name);
+        }
+    }
+
+    let own = crate::extensions::installed(catalog).filter(|it| it.0.oid == extension);
+    let types = own.flat_map(|(_, available)| &available.ty);
+    let types = Vec::from_iter(types.map(|it| it.name().to_string()));
+    let views = catalog
+        .queries()
+        .map(|(oid, it)| (oid, &it.sql, &it.depends_on[..]));
+    let bound = catalog
+        .functions()
+        .filter(|it| it.routine.bound_body.is_some());
+    let bodies = bound.map(|it| (it.oid, &it.routine.body, it.routine.depends_on()));
+    let policies = catalog.policies().flat_map(|policy| {
+        let queries = policy.conditions().map(|it| &it.query);
+        queries.map(|it| (policy.oid, &it.sql, &it.depends_on[..]))
+    });
+    let mut users = Vec::new();
+    for (user, sql, used) in views.chain(bodies).chain(policies) {
+        // A user's function may have such a name too.
+        let mut functions = functions_of_extension(catalog, extension);
+        for namesake in used.iter().filter_map(|it| catalog.function(*it)) {
+            functions.retain(|it| *it != namesake.name);
+        }
+        let mut search = Search {
+            functions,
+            types: &types,
+            is_found: false,
+        };
+        for mut statement in super::statements(sql).unwrap_or_default() {
+            search.statement(&mut statement);
+        }
+        users.extend(search.is_found.then_some(user));
+    }
+    users
 }
 
 /// Fails for the index of a constraint and the sequence of an identity, which go only with their owners.

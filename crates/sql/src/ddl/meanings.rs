@@ -11,7 +11,7 @@ use siding_syntax::ast::{
     self, ColumnAction, DataStatement, Definition as Written, EnumAction, Object, TableAction,
 };
 use siding_tables::catalog::{PolicyCondition, Routine, ViewQuery, has_whole_name};
-use siding_tables::{Catalog, Oid, Table, TableLock, Wait};
+use siding_tables::{Catalog, Database, Oid, Table, TableLock, Wait};
 use siding_values::{Context, Error, Result, SqlState, Type};
 
 use super::dependency::describe;
@@ -31,6 +31,8 @@ enum Part {
     Retention,
 }
 
+type Place = (Oid, Part);
+
 /// What a text is, as far as binding it needs to know.
 enum Kind<'a> {
     Query(&'a ViewQuery),
@@ -44,7 +46,7 @@ enum Kind<'a> {
 }
 
 struct Text<'a> {
-    place: (Oid, Part),
+    place: Place,
     sql: &'a str,
     kind: Kind<'a>,
 }
@@ -184,12 +186,12 @@ impl Runner {
     pub(super) fn keeping_meanings<T>(
         &self,
         statement: &Written,
-        run: impl FnOnce() -> Result<T>,
+        run: impl Fn() -> Result<T>,
     ) -> Result<T> {
         let Some(at_stake) = AtStake::of(statement) else {
             return run();
         };
-        // Whoever the statement waits for may be storing a text.
+        // It waits here, and not between the two bindings.
         if let Written::AlterTable(ast::AlterTable { name, .. })
         | Written::Rename {
             object: Object::Column { table: name, .. },
@@ -198,39 +200,62 @@ impl Runner {
         {
             self.lock_relation(name, TableLock::AccessExclusive, Wait::Block)?;
         }
-        let (catalog, mut before) = (self.catalog(), BTreeMap::new());
-        for text in all_texts(&catalog).iter().filter(|it| at_stake.has(it.sql)) {
-            // One that is broken already has nothing to lose, and the statement may be what mends it.
-            if let Ok(meanings) = self.verdict_on(text)? {
-                before.insert(text.place, meanings);
+        let (mark, notices) = (self.mark(), self.session.notices.borrow().len());
+        let committed =
+            || Database::catalog_of(&self.engine().database.store().snapshot()).version();
+        loop {
+            let (version, catalog, mut before) = (committed(), self.catalog(), BTreeMap::new());
+            for text in all_texts(&catalog).iter().filter(|it| at_stake.has(it.sql)) {
+                // One that is broken already has nothing to lose, and the statement may be what mends it.
+                before.insert(text.place, self.verdict_on(text)?.ok());
+            }
+            let (outcome, defined) = self.transaction.noting_all_definitions(&run);
+            let (outcome, catalog) = (outcome?, self.catalog());
+            let is_disturbed = committed() != version;
+            if before.is_empty() && !is_disturbed {
+                return Ok(outcome);
+            }
+            let mut texts = all_texts(&catalog);
+            texts.retain(|it| !(defined.contains(&it.place.0) && may_replace(statement, &it.kind)));
+            let is_new = |it: &Text| !before.contains_key(&it.place) && at_stake.has(it.sql);
+            match self.first_change(&texts, &before)? {
+                None if !is_disturbed || !texts.iter().any(is_new) => return Ok(outcome),
+                Some((place, detail)) if !is_disturbed => {
+                    return Err(refusal(&catalog, place).with_detail(detail));
+                }
+                // Another session has changed a text meanwhile, so the two bindings do not tell what this statement does.
+                _ => {
+                    self.roll_back_to(&mark);
+                    self.forget_snapshot();
+                    self.session.notices.borrow_mut().truncate(notices);
+                }
             }
         }
-        let (outcome, defined) = self.transaction.noting_all_definitions(run);
-        let outcome = outcome?;
-        if before.is_empty() {
-            return Ok(outcome);
-        }
-        let catalog = self.catalog();
-        for text in all_texts(&catalog) {
-            let Some(old) = before.get(&text.place) else {
+    }
+
+    /// A text that does not mean what it did `before`, and how it differs.
+    fn first_change(
+        &self,
+        texts: &[Text],
+        before: &BTreeMap<Place, Option<Vec<Meaning>>>,
+    ) -> Result<Option<(Place, String)>> {
+        for text in texts {
+            let Some(Some(old)) = before.get(&text.place) else {
                 continue;
             };
-            if defined.contains(&text.place.0) && may_replace(statement, &text.kind) {
-                continue;
-            }
             let is_same = |new: &[Meaning]| {
                 old.len() == new.len() && old.iter().zip(new).all(|(old, new)| old.is_kept_by(new))
             };
-            let detail = match self.verdict_on(&text)? {
+            let detail = match self.verdict_on(text)? {
                 Ok(new) if is_same(&new) => continue,
                 Ok(_) => "A name in it would come to mean something else.".to_owned(),
                 // As in PostgreSQL, views may be made to read each other.
                 Err(error) if is_recursion(&error) => continue,
                 Err(error) => format!("It would fail: {}.", error.message),
             };
-            return Err(refusal(&catalog, text.place).with_detail(detail));
+            return Ok(Some((text.place, detail)));
         }
-        Ok(outcome)
+        Ok(None)
     }
 
     /// The inner error is about the text, and the outer one about the node or the moment.
@@ -292,7 +317,7 @@ fn is_recursion(error: &Error) -> bool {
         && error.message.starts_with("infinite recursion")
 }
 
-fn refusal(catalog: &Catalog, (object, part): (Oid, Part)) -> Error {
+fn refusal(catalog: &Catalog, (object, part): Place) -> Error {
     let part = match part {
         Part::Only | Part::Check => "",
         Part::Default => "the default of ",

@@ -101,10 +101,18 @@ impl Runner {
         }
         let table = self.lock_table(&clauses.table, TableLock::AccessExclusive)?;
         let name = clauses.name.clone();
+        // If two depots each create a policy of this name, a restrictive one must not be merged away. It gets a number instead.
+        let mut shape = String::new();
+        if !is_permissive {
+            let roles = clauses.roles.iter().map(|it| self.role_name(it));
+            let conditions = [&clauses.using, &clauses.check];
+            let conditions = conditions.map(|it| it.as_ref().map(ast::Expr::to_string));
+            let roles = Vec::from_iter(roles);
+            shape = serde_json::json!([command as u8, roles, conditions]).to_string();
+        }
+        let transaction = &self.transaction;
         let policy = Policy {
-            oid: self
-                .transaction
-                .new_oid(ObjectKind::Policy, table.oid, &name)?,
+            oid: transaction.new_oid_by_shape(ObjectKind::Policy, table.oid, &name, &shape)?,
             table: table.oid,
             name,
             command,

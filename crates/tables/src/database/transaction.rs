@@ -119,6 +119,7 @@ struct State {
     is_replica: bool,
     /// See `restoring.rs`.
     is_restoring: bool,
+    is_dumping: bool,
     /// The tables that it may not restore, since its role does not own them.
     others_tables: Vec<Oid>,
     /// What the labels of the tables that it has restored rows to say of those.

@@ -37,9 +37,10 @@ impl Snapshot {
         let (catalog, mut dumped) = (self.catalog(), Vec::new());
         for table in catalog.tables() {
             let mut links = scopes::keys(table).filter_map(|it| catalog.link(it));
-            // With no foreign key, an orphan is not listed.
+            // With no foreign key, or one that is NOT VALID, an orphan may not be listed.
             if links.any(|it| broken.contains(&it.parent.oid) || broken.contains(&table.oid))
                 || scopes::unenforced_keys(table).next().is_some()
+                || scopes::keys(table).any(|it| !it.validated)
             {
                 dumped.push((table.oid, self.unclear_children(table)?));
             }

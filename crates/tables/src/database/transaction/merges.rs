@@ -160,7 +160,7 @@ impl Transaction {
         };
         let newest = catalog_of(&now);
         if !state.sight.keeps_schema && !Arc::ptr_eq(schema, newest) {
-            if has_merged_schema(&now, pinned) {
+            if state.is_dumping || has_merged_schema(&now, pinned) {
                 state.sight.keeps_schema = true;
             } else {
                 *schema = Arc::clone(newest);

@@ -28,6 +28,11 @@ impl Transaction {
         self.state.lock().is_restoring = is_restoring;
     }
 
+    /// Whether it has those of a dump. That keeps the schema of its snapshot, so that its definitions fit its rows.
+    pub fn set_dumping(&self, is_dumping: bool) {
+        self.state.lock().is_dumping = is_dumping;
+    }
+
     /// What dumps have said of these tables does not count for it.
     pub fn bar_from_restoring(&self, tables: Vec<Oid>) {
         self.state.lock().others_tables = tables;

@@ -66,7 +66,7 @@ impl Transaction {
         values: &mut [Value],
         context: &dyn Context,
     ) -> Result<Option<RowId>> {
-        self.complete(table, None, values, context)?;
+        self.unless_restored(table.oid, self.complete(table, None, values, context))?;
         let (held, mut key) = (self.locks_held(), Vec::new());
         for oid in indexes {
             let index = table.index(*oid).ok_or_else(|| vanished(*oid))?;

@@ -80,7 +80,7 @@ impl Catalog {
         let triggers = self.resolve_triggers(oid);
         self.triggers
             .extend((!triggers.is_empty()).then_some((oid, triggers)));
-        self.respell(&[oid]);
+        self.respell_relations(&[oid]);
         self.add_parts(Arc::clone(self.table(oid)?));
         Some(())
     }

@@ -532,7 +532,7 @@ impl Catalog {
             self.relations.insert(oid, relation);
         }
         self.resolve_partitions(&mut fresh);
-        self.respell(&fresh);
+        self.respell_all(&fresh);
         // Indexes come second, so that they never take a name from a table.
         self.tables()
             .cloned()

@@ -368,19 +368,24 @@ impl Catalog {
         }
     }
 
-    /// Rewrites the texts of the views, the domains, the functions, and the parts of these relations, which are still as stored.
-    pub(super) fn respell(&mut self, fresh: &[Oid]) {
+    /// Rewrites the texts of the domains, the functions and the policies, and of these relations. All must still be as stored.
+    pub(super) fn respell_all(&mut self, fresh: &[Oid]) {
+        self.respell_relations(fresh);
+        let (types, functions) = (self.types.keys(), self.functions.keys());
+        self.respell(types.chain(functions).chain(self.policies.keys()).copied().collect());
+    }
+
+    /// The same for only these relations and their parts.
+    pub(super) fn respell_relations(&mut self, fresh: &[Oid]) {
         let parts = fresh
             .iter()
             .flat_map(|oid| self.objects.parts(*oid))
             .filter_map(|part| Some(part.live()?.oid()));
-        let owners = fresh
-            .iter()
-            .copied()
-            .chain(self.types.keys().copied())
-            .chain(self.functions.keys().copied())
-            .chain(self.policies.keys().copied())
-            .chain(parts);
+        self.respell(fresh.iter().copied().chain(parts).collect());
+    }
+
+    /// A text must not come here twice, since the second time would take its new names for old ones.
+    fn respell(&mut self, owners: Vec<Oid>) {
         let is_stale = |oid: &Oid| {
             stored::TEXT_CELLS
                 .iter()
@@ -388,6 +393,7 @@ impl Catalog {
         };
         let stale = Vec::from_iter(
             owners
+                .into_iter()
                 .filter(is_stale)
                 .filter_map(|oid| self.unindexed_definition(oid)),
         );
