@@ -372,7 +372,13 @@ impl Catalog {
     pub(super) fn respell_all(&mut self, fresh: &[Oid]) {
         self.respell_relations(fresh);
         let (types, functions) = (self.types.keys(), self.functions.keys());
-        self.respell(types.chain(functions).chain(self.policies.keys()).copied().collect());
+        self.respell(
+            types
+                .chain(functions)
+                .chain(self.policies.keys())
+                .copied()
+                .collect(),
+        );
     }
 
     /// The same for only these relations and their parts.
