@@ -651,7 +651,7 @@ fn queries_using_extension(catalog: &Catalog, extension: Oid) -> Vec<Oid> {
 
         fn type_name(&mut self, ty: &mut ast::TypeName) {
             self.is_found |= ty.name.schema.as_deref() == Some("pg_catalog")
-                && self.types.iter().any(|it| *it == ty.name.name);
+                && self.types.contains(&ty.name.name);
         }
     }
 
