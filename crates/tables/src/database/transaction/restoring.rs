@@ -28,6 +28,11 @@ impl Transaction {
         self.state.lock().is_restoring = is_restoring;
     }
 
+    /// Whether it has those of a dump. That keeps the schema of its snapshot, so that its definitions fit its rows.
+    pub fn set_dumping(&self, is_dumping: bool) {
+        self.state.lock().is_dumping = is_dumping;
+    }
+
     /// What dumps have said of these tables does not count for it.
     pub fn bar_from_restoring(&self, tables: Vec<Oid>) {
         self.state.lock().others_tables = tables;
@@ -73,14 +78,35 @@ impl Transaction {
         is_restoring && self.holds_everything()
     }
 
-    /// Where such a row waits, if no foreign key forbids it. It is listed meanwhile, and the upkeep moves it once its parent has come.
-    pub(super) fn place_of_early_child(
+    /// Where a restored row goes if its table's rule cannot say. One with no scope stays on the depots.
+    pub(super) fn place_of_restored_row(
         &self,
         table: &Arc<Table>,
         values: &[Value],
     ) -> Result<Option<Location>> {
-        let Some(key) = scopes::key_for(table, values).filter(|_| self.takes_early_children())
-        else {
+        if !self.takes_early_children() {
+            return Ok(None);
+        }
+        let mut deciding = scopes::deciding_columns(table).iter();
+        if deciding.any(|it| values[*it].is_null())
+            && !table.scope_options.nulls_everywhere
+            && self.take_listed_rows(table.oid)?
+        {
+            return Ok(Some(Location::of(ScopeId::DEPOTS)));
+        }
+        match self.place_of_dumped_child(table, values)? {
+            None => self.place_of_early_child(table, values),
+            place => Ok(place),
+        }
+    }
+
+    /// Where a row waits that is restored before its parent, if no foreign key forbids it. It is listed meanwhile, and the upkeep moves it once its parent has come.
+    fn place_of_early_child(
+        &self,
+        table: &Arc<Table>,
+        values: &[Value],
+    ) -> Result<Option<Location>> {
+        let Some(key) = scopes::key_for(table, values) else {
             return Ok(None);
         };
         let catalog = self.catalog();
