@@ -1,0 +1,88 @@
+"""A depot that is retired by the manual's steps loses no commit."""
+
+import threading
+import time
+from contextlib import suppress
+
+import psycopg
+from rig import LAN, Profile, answer, case, connect, expected_failure, until
+from steps_sync import DEFECTS, comes_to, founder
+
+
+def retire_beside_a_client(f, stops_first):
+    old = founder(f, *DEFECTS, name="old")
+    new = f.add("new", [old])
+    f.add("other", [old, new])
+    f.settle()
+    confirmed, stop = [], threading.Event()
+
+    def write():
+        with suppress(psycopg.OperationalError), connect(old.port) as conn:
+            while not stop.wait(0.02):
+                conn.execute("INSERT INTO defects VALUES (%s, 1)", [len(confirmed)])
+                confirmed.append(len(confirmed))
+
+    client = threading.Thread(target=write)
+    client.start()
+    time.sleep(1)
+    if stops_first:
+        stop.set()
+        client.join()
+    said = answer(new, "SELECT siding.revoke('old', wipe => true)")
+    is_revoked = said == [("",)]
+    if is_revoked:
+        old.proc.wait(30)
+    stop.set()
+    client.join()
+    f.require(is_revoked or not stops_first, f"set-up: {said}")
+
+    def missing():
+        return set(confirmed) - {row[0] for row in new.rows("SELECT id FROM defects")}
+    until(lambda: not missing(), 5)
+    f.expect(not missing(), f"kept: {len(missing())} of {len(confirmed)} confirmed commits are on no node")
+
+
+@expected_failure
+@case("loss", "YARD-2")
+def depot_confirms_commits_after_its_word_and_is_wiped_with_them(f):
+    retire_beside_a_client(f, stops_first=False)
+
+
+@case("held")
+def depot_whose_clients_have_stopped_is_wiped_with_no_loss(f):
+    retire_beside_a_client(f, stops_first=True)
+
+
+def hand_over_to_a_retired_depot(f, has_heard):
+    """No client writes meanwhile. A tablet that was reassigned while it was away returns to the old depot."""
+    new = founder(f, *DEFECTS, name="new")
+    other = f.add("other", [new])
+    old = f.add("old", [new, other])
+    tablet = f.add("tablet", [new, old], (1,))
+    f.settle()
+    tablet.cut()
+    tablet.rows("INSERT INTO defects VALUES (1, 1, 'cracked')")
+    new.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    f.sync(other, old)
+    old.heal(Profile(100, 600, 0))
+    new.rows("SELECT siding.revoke('old')")
+    if has_heard:
+        f.require(until(lambda: "revoked" in str(answer(old, "SELECT last_error FROM siding.peers")), 30), "set-up: it has not heard")
+    old.cut()
+    tablet.links["old"].heal(LAN)
+    comes_to(f, "set-up", old, "SELECT note FROM defects", [("cracked",)], 30)
+    time.sleep(6)
+    old.stop()
+    tablet.heal()
+    comes_to(f, "kept", new, "SELECT note FROM defects", [("cracked",)], 20)
+
+
+@expected_failure
+@case("loss", "YARD-2")
+def tablet_hands_its_only_copy_to_a_depot_that_has_given_its_word(f):
+    hand_over_to_a_retired_depot(f, has_heard=False)
+
+
+@case("held")
+def tablet_keeps_its_only_copy_from_a_depot_that_knows_of_its_revocation(f):
+    hand_over_to_a_retired_depot(f, has_heard=True)

@@ -1,0 +1,33 @@
+"""A transaction that `siding.settle` commits is still its writer's."""
+
+from rig import LAN, answer, case, expected_failure, until
+from steps_strict import commit_unconfirmed
+from steps_sync import DEFECTS, comes_to, founder
+
+
+def drop_after_a_doubt(f, is_settled):
+    depot = founder(f, *DEFECTS)
+    tablet = f.add("tablet", [depot], (1,), flags=["--strict"])
+    f.settle()
+    name = commit_unconfirmed(f, tablet, depot, "INSERT INTO defects VALUES (1, 1, 'cracked')")
+    if is_settled:
+        tablet.kill()
+        depot.rows("SELECT siding.revoke('tablet')")
+        f.require(until(lambda: answer(depot, f"SELECT siding.settle('{name}', true)") == [("t",)], 30, 0.5), "set-up: it was not settled")
+    else:
+        tablet.heal(LAN)
+    comes_to(f, "set-up", depot, "SELECT note FROM defects", [("cracked",)])
+    comes_to(f, "author", depot, "SELECT _written_by FROM defects", [("tablet",)], 0)
+    depot.rows("DROP TABLE defects")
+    comes_to(f, "kept", depot, "SELECT row_data->>'note' FROM siding.removed", [("cracked",)], 3)
+
+
+@expected_failure
+@case("loss", "YARD-9")
+def drop_keeps_nothing_of_a_tablets_settled_transaction(f):
+    drop_after_a_doubt(f, is_settled=True)
+
+
+@case("held")
+def drop_keeps_a_strict_transaction_that_its_tablet_has_delivered(f):
+    drop_after_a_doubt(f, is_settled=False)
