@@ -4,7 +4,7 @@
 
 **How it showed.** A strict tablet gets `08007` and is destroyed. The depot settles the transaction. `_written_by`, and `written_by` in the conflicts and lost updates, name the depot. `DROP TABLE` then keeps nothing in `siding.removed`. If the tablet delivers the same transaction, it is named, and the row is kept.
 
-**Cause.** Inferred, and the control agrees. The cells are adopted into the depot's own lane (`sync/src/strict/prepared.rs:468`), and it has no head of their author's there. So they pass for its own writes, which a drop need not keep (`tables/src/conflicts/removals/keeper.rs:198`).
+**Cause.** Read, and the control agrees. The cells are adopted into the depot's own lane (`sync/src/strict/prepared.rs:468`), and nothing records their writer. So they seem to pass for its own writes, which a drop need not keep (`tables/src/conflicts/removals/keeper.rs:198`).
 
 **Open.**
 

@@ -24,11 +24,10 @@ def restore_and_back_up(f, is_refused):
 
     done = subprocess.run(f.command("restore", "--data", depot.dir, backup, *["--skip-missing"] * (not is_refused)), capture_output=True)
     f.require(bool(done.returncode) == is_refused, f"set-up: {done.stderr}")
+    depot.flags += ["--skip-absent-peers"] * (not is_refused)
     depot.start(wait=False)
-    until(lambda: depot.proc.poll() is not None or "ready" in depot.dir.with_suffix(".log").read_text().rpartition("started")[2], 3)
+    until(lambda: depot.proc.poll() is not None or answer(depot, "SELECT 1") == [("1",)], 30)
     if depot.proc.poll() is None:
-        depot.skip_absent_peers()
-        depot.ready()
         subprocess.run(f.command("backup", "--data", depot.dir, backup), capture_output=True)
 
     rescued = f.add("rescued", flags=["--skip-absent-peers"], start=False)
