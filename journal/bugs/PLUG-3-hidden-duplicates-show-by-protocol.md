@@ -1,4 +1,4 @@
-# PLUG-3 (open): with `row_security = off`, hidden duplicates show or not by how a query is sent
+# PLUG-3: with `row_security = off`, hidden duplicates show or not by how a query is sent
 
 **Found by** an independent model-run test of the clients and connectors.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Runner::execute` (`sql/src/commands.rs`) takes any read-only transaction with that setting for a dump, and sets a flag that lasts. Statements that run by a template (`sql/src/session/templates.rs`), and `COPY`, do not come through there, and use whatever an earlier one has left.
 
-**Open.** The manual says only that `pg_dump` has such rows.
+**Fix.** Hidden rows show only under all of `pg_dump`'s settings, which include an empty search path. That is decided at the start of every message, so it does not matter how a statement is sent.
 
 **Tests.** `--case PLUG-3`.

@@ -1,5 +1,5 @@
 """Whether a query shows the duplicates that `set_aside` hides does not depend on how the client sends it."""
-from rig import case, connect, expected_failure
+from rig import case, connect
 from steps_client import export_once
 from steps_photos import postgres
 
@@ -25,7 +25,6 @@ def asks_in_each_way(f, row_security):
         f.expect(as_text == prepared == as_text_again, f"one snapshot: {as_text} as text, {prepared} when prepared, and {as_text_again} as text again")
 
 
-@expected_failure
 @case("wrong", "PLUG-3")
 def report_without_row_security_gets_one_answer_as_text_and_when_prepared(f):
     asks_in_each_way(f, "off")
@@ -45,7 +44,6 @@ def exports(f, row_security):
         f.expect(copied == ours, f"export: PostgreSQL has {copied}, and the same login reads {ours} on the depot")
 
 
-@expected_failure
 @case("wrong", "PLUG-3")
 def export_by_a_login_without_row_security_leaves_out_hidden_duplicates(f):
     exports(f, "off")

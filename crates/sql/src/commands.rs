@@ -50,9 +50,7 @@ impl Runner {
     /// Runs a statement, or for a query or a write only starts it.
     pub fn execute(&self, statement: &Statement, inputs: Inputs) -> Result<Results> {
         self.forget_snapshot();
-        // These are the settings of pg_dump. A restore asks for all rows too, and must not see what it hides again.
-        let is_dump = self.modes().read_only && self.values().wants_all_rows;
-        self.transaction.show_hidden_rows(is_dump);
+        self.show_hidden_rows_to_dump();
         let results = self.dispatch(statement, inputs)?;
         if self.in_block.get() && self.depth.get() == 0 && counts_as_query(statement) {
             self.pin_snapshot();

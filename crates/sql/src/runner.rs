@@ -204,6 +204,12 @@ impl Runner {
         self.modes().read_only && self.values().is_dumping()
     }
 
+    /// Before any statement. A restore asks for all rows too, and must not see what it hides again.
+    pub fn show_hidden_rows_to_dump(&self) {
+        let is_dump = self.values().wants_all_rows && self.is_pg_dump();
+        self.transaction.show_hidden_rows(is_dump);
+    }
+
     /// Before any statement: the stable functions that it calls must see all that earlier statements wrote.
     ///
     /// A stable function's own statements go on reading its caller's snapshot.

@@ -251,6 +251,7 @@ impl Session {
         runner.statement_started_at.set(now);
         runner.has_given_up_attempts.set(false);
         runner.forget_snapshot();
+        runner.show_hidden_rows_to_dump();
         self.state.secrets.borrow_mut().start_afresh();
         self.state.totals.forget();
         let deadline = runner
