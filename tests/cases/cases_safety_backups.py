@@ -3,7 +3,7 @@ import shutil
 import signal
 import subprocess
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_backups import discard
 from steps_store import READINGS
 from steps_sync import back_up, comes_to, restore, siding
@@ -38,7 +38,6 @@ def back_up_twice(f, overlap):
     f.expect(depot.rows("SELECT FROM readings WHERE id = -1"), f"no-loss: the latest backup is {latest.name}, and lacks a row that was safe")
 
 
-@expected_failure
 @case("loss", "VAULT-5")
 def backup_that_began_earlier_and_ends_later_lacks_what_is_safe(f):
     back_up_twice(f, overlap=True)
@@ -74,7 +73,6 @@ def restore_without_values(f, backups):
     f.expect((got := answer(depot, VALUE)) == [("large",)], f"no-loss: the tablet was safe to wipe, and the latest backup gives {got}")
 
 
-@expected_failure
 @case("loss", "VAULT-7")
 def depot_that_was_restored_without_its_values_counts_them_as_backed_up(f):
     restore_without_values(f, backups=2)

@@ -1,7 +1,7 @@
 """Attachments whose only copy is on a node that did not write them, or whose row is deleted."""
 import time
 
-from rig import Profile, case, errors, expected_failure, until
+from rig import Profile, case, errors, until
 from steps_crews import says_safe
 from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, digest, read, set_mode, take
 from steps_sync import behind, comes_to, founder, listening, regional_depot
@@ -28,7 +28,6 @@ def carrier_is_wiped(f, is_author_lost):
     f.expect(until(lambda: read(second, 1) == digest(1, size), 15, 1), f"is_safe: it was true, and the depots give {read(office, 1)}")
 
 
-@expected_failure
 @case("loss", "CREW-2")
 def tablet_with_the_only_copy_of_a_mates_photograph_is_not_safe(f):
     """It has shown the photograph in the field, and the author's tablet has since been destroyed."""
@@ -59,7 +58,6 @@ def undo_after_a_wipe(f, flags):
     f.expect(until(lambda: read(office, 1) == digest(1), 20, 1), f"undo: the row is back, and its photograph reads {read(office, 1)}")
 
 
-@expected_failure
 @case("loss", "CREW-3")
 def head_office_gets_a_deleted_photograph_that_keepers_with_no_history_have_signed_for(f):
     undo_after_a_wipe(f, FORGETFUL)

@@ -77,7 +77,6 @@ def wiped_after_a_salvage(f, is_repaired_first):
     f.expect((found := answer(restore(f, depot), WORK)) == ALL_WORK, f"is_safe: it was true, and the latest backup has {found} of 99,999 rows")
 
 
-@expected_failure
 @case("loss", "CREW-11")
 def tablet_is_not_safe_while_a_salvaged_depot_and_its_backup_lack_its_rows(f):
     wiped_after_a_salvage(f, False)
@@ -123,7 +122,6 @@ def wipe_as_soon_as_it_is_safe(f, is_damaged):
     f.expect((left := depot.one(COUNT)) == ROWS, f"no-loss: the tablet was safe to wipe, and the depot has {left} of its {ROWS} rows")
 
 
-@expected_failure
 @case("loss", "VAULT-1")
 def tablet_is_safe_before_a_salvaged_depot_has_its_rows_again(f):
     """One fault. The depot vouches by its heads, which a salvage keeps over the rows that it has lost."""
@@ -158,7 +156,6 @@ def wipe_after_a_repair(f, is_damaged):
     f.expect((left := [it.one(COUNT) for it in (depot, second)]) == [ROWS] * 2, f"no-loss: the tablet was safe to wipe, and the depots have {left} of its {ROWS} rows")
 
 
-@expected_failure
 @case("loss", "VAULT-1")
 def two_depots_vouch_for_rows_that_an_automatic_repair_has_lost(f):
     """One fault, and nobody salvages. The damaged depot mends itself from one that is behind, and gives that its heads."""
@@ -184,7 +181,6 @@ def wipe_and_restore(f, backs_up_again):
     f.expect((left := depot.one(COUNT)) == ROWS, f"no-loss: the tablet was safe to wipe, and the latest backup has {left} of its {ROWS} rows")
 
 
-@expected_failure
 @case("loss", "VAULT-1")
 def backup_of_a_salvaged_depot_makes_rows_safe_that_it_lacks(f):
     """No race: the depot has been repaired and is in sync, but its latest backup is from before that."""
@@ -216,7 +212,6 @@ def age_and_restore(f, is_damaged):
     f.expect((left := office.one(COUNT)) == ROWS, f"no-loss: the tablet has dropped its period, and the latest backup has {left} of its {ROWS} rows")
 
 
-@expected_failure
 @case("loss", "VAULT-1")
 def tablet_drops_a_period_that_a_salvaged_depots_backup_lacks(f):
     """Nobody wipes anything."""

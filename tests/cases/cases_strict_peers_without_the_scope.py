@@ -1,7 +1,7 @@
 """Strict writes whose peer has lost their scope."""
 import time
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_backlogs import BACKLOG, CRAWLING, FILLER
 from steps_crews import JOBS, REGIONS, fill
 from steps_sync import comes_to, founder, listening, regional_depot
@@ -45,7 +45,6 @@ def depot_loses_the_scope(f, has_backlog):
     writes_without_a_holder(f, strict, north, office)
 
 
-@expected_failure
 @case("loss", "CREW-1")
 def strict_write_is_refused_by_a_depot_that_has_lost_its_scope(f):
     """The tablet is downloading a backlog, so it has yet to hear."""
@@ -71,7 +70,6 @@ def hub_is_reassigned(f, is_held):
     writes_without_a_holder(f, strict, hub, office)
 
 
-@expected_failure
 @case("loss", "CREW-1")
 def strict_write_is_refused_by_a_mate_that_is_changing_region(f):
     """The mate holds back the batch that moves it until it has its new region, so it cannot pass the news on."""

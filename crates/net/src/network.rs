@@ -481,6 +481,11 @@ impl Network {
         self.node.authority.leaving.has_retired_edits()
     }
 
+    /// Whether the latest backup has writes that the snapshot `saved` has lost to damage, so that it must stay the latest.
+    pub fn is_backup_a_loss(&self, saved: &Snapshot) -> Result<bool> {
+        safety::is_backup_a_loss(&self.node, saved)
+    }
+
     /// Takes in that a backup of the snapshot `saved` has been kept, which is `lacking` some large values.
     pub fn note_backup(&self, saved: &Snapshot, lacking: &HashSet<BlobId>) -> Result<()> {
         safety::record_backup(&self.node, saved, lacking)?;

@@ -189,6 +189,7 @@ impl Node {
                 for_store.collection.notify_one();
             }
         });
+        store.follow_holes();
         let authority = Arc::new(Authority::load(store.clone(), membership.clone())?);
         let sync_config = siding_sync::Config {
             staging_bytes_per_peer: config.staging_bytes_per_peer,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use siding_backup::{Contents, Saved, Shelf, Values};
 use siding_members::Scopes;
 use siding_net::Network;
@@ -12,10 +13,15 @@ use siding_tables::Database;
 
 use crate::control::Answer;
 
+/// The sequence of the snapshot that this run's latest backup has. It is held while a backup takes that one's place.
+#[derive(Default)]
+pub struct LatestBackup(Mutex<u64>);
+
 /// Writes a backup, or a seed with these scopes.
 pub fn answer(
     database: &Database,
     network: &Network,
+    latest: &LatestBackup,
     seed: Option<Vec<String>>,
     has_blobs_apart: bool,
     answer: Answer,
@@ -45,8 +51,26 @@ pub fn answer(
         };
         let progress = &mut |done, total| answer.progress(done, total);
         let saved = siding_backup::save(store, &name, contents, answer, values, progress)?;
+        // Other nodes let go of what the latest backup has, so the next must have all of that.
+        let mut latest = is_backup.then(|| latest.0.lock());
+        if let Some(latest) = &latest {
+            ensure!(
+                **latest <= saved.snapshot.sequence(),
+                "another backup of this node began after this one and has finished, so this one would lack some of its rows \
+                 and is not kept; keep the other, or run the command again"
+            );
+            ensure!(
+                !network.is_backup_a_loss(&saved.snapshot)?,
+                "this node has lost rows to damage that its latest backup has, perhaps as the only copy, so no backup takes \
+                 that one's place. Restore it, connect a node that has those rows, or give them up by dismissing the \
+                 `incomplete` entry in siding.conflicts"
+            );
+        }
         // Authors let go of an attachment on the word of a backup, so one into a pipe does not count.
-        if answer.keep()? && is_backup {
+        if answer.keep()?
+            && let Some(latest) = &mut latest
+        {
+            **latest = saved.snapshot.sequence();
             let has_blob = |id| saved.has_blob(id);
             // A full disk is no reason to fail a backup. The authors only keep their copies longer.
             if let Err(error) = siding_net::note_backed_up(store, &saved.snapshot, &has_blob) {

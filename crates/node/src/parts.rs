@@ -132,20 +132,21 @@ fn take_commands(
     watcher: Arc<Watcher>,
 ) -> Option<Listening> {
     let folder = database.store().folder().to_owned();
+    let latest = backup::LatestBackup::default();
     let answer = move |request, mut answer: Answer| match request {
         Request::Status { selection, json } => {
             Ok(answer.write_all(watcher.print(&selection, json).as_bytes())?)
         }
         Request::Backup { has_blobs_apart } => {
             database.prepare_backup();
-            backup::answer(&database, &network, None, has_blobs_apart, answer)
+            backup::answer(&database, &network, &latest, None, has_blobs_apart, answer)
         }
         Request::SkipAbsentPeers => {
             network.skip_absent_peers();
             Ok(())
         }
         Request::Seed { scopes } => {
-            backup::answer(&database, &network, Some(scopes), false, answer)
+            backup::answer(&database, &network, &latest, Some(scopes), false, answer)
         }
     };
     let listening = control::listen(&folder, Arc::new(answer));

@@ -303,6 +303,7 @@ impl Store {
             own_merges: AtomicU64::new(0),
             survey_turn: Mutex::default(),
             salvage_turn,
+            hole_reviews: Default::default(),
             salvage_lacked_room: AtomicBool::new(false),
             is_closed: false.into(),
         };

@@ -580,6 +580,7 @@ impl Node {
         let sequence = snapshot.sequence();
         // It takes back what it has said before.
         let is_shut_out = self.shut_out().is_some();
+        let with_holes = self.scopes_with_holes(&snapshot)?;
         for (id, open) in &mut state.open {
             if open.enquiry.asker == self.id {
                 continue;
@@ -588,6 +589,11 @@ impl Node {
             let known = open.statements.get(&(self.id, run));
             if known.is_none() {
                 self.replica.blobs().ask_for_values_of(open.enquiry.asker);
+            }
+            for (position, (scope, _)) in positions.iter_mut().zip(&open.enquiry.lanes) {
+                if with_holes.contains(scope) {
+                    *position = 0;
+                }
             }
             // The asker would take its ordinary values to be here too.
             if self.replica.blobs().awaits_values_of(open.enquiry.asker) || is_shut_out {

@@ -9,8 +9,11 @@
 //! from a depot that does not answer now and is not known to have been restored, revoked or given other scopes since.
 //!
 //! `claim.rs` says what is asked, `post.rs` carries it, `keeping.rs` is a depot's answer, and `vouchers.rs` remembers those.
+//! An answer goes by the depot's heads, by its `holes.rs`, and by the record in `backups.rs`.
 
+mod backups;
 mod claim;
+mod holes;
 mod keeping;
 mod post;
 mod vouchers;
@@ -23,8 +26,9 @@ use std::time::{Duration, Instant};
 use siding_store::{Dependency, NodeId, ScopeId};
 use siding_sync::{Authority, copies};
 
+pub(crate) use self::backups::{forget_backup, is_backup_a_loss, record_backup};
 pub(crate) use self::claim::Claim;
-pub(crate) use self::keeping::record_backup;
+pub(crate) use self::holes::keep_reviewing_holes;
 pub(crate) use self::post::{Mailbox, hear};
 pub(crate) use self::vouchers::Vouchers;
 use crate::Result;

@@ -137,9 +137,13 @@ impl StrictGate {
                 .all(|it| member.holdings.contains(*it))
                 && (!needs_all || holds_all(peer));
             let has_applied = connection.is_some_and(|it| {
+                let applied = it.session.scopes_applied_through(snapshot.sequence());
                 it.peer_has_joined.load(Ordering::Relaxed)
                     && !it.line.is_silent()
-                    && it.status().peer_applied >= Some(snapshot.sequence())
+                    && applied.is_some_and(|scopes| {
+                        unchanged.scopes.iter().all(|it| scopes.contains(*it))
+                            && (!needs_all || scopes.includes(&snapshot.shown_scopes()))
+                    })
             });
             // An application that makes sure of its tables at each start must be able to start offline. The peer
             // has them if it has this node's commits, and the schema that others have brought here. Merges are

@@ -163,6 +163,15 @@ impl Snapshot {
         self.vacant_part(&places)
     }
 
+    /// Each entry's id, the places that it names, and whether the fleet knows all holes of its salvage.
+    pub(super) fn places_of_losses(&self) -> Result<Vec<(RowId, DotSet, bool)>> {
+        let mut entries = Vec::new();
+        for (key, entry, _) in self.loss_entries()? {
+            entries.push((key.row, places_in(&entry), entry.cell(HOLES_TOLD).is_some()));
+        }
+        Ok(entries)
+    }
+
     fn loss_entries(&self) -> Result<Vec<(RowKey, Document, Loss)>> {
         let mut losses = Vec::new();
         for row in self.rows(LOSSES).documents() {
@@ -210,6 +219,9 @@ impl Store {
         let may_have_mended = may_have_mended
             || now.last_backfill() > before.sequence()
             || now.merged_since(before.sequence()).any(|it| it == LOSSES);
+        if may_have_mended {
+            self.review_holes_after_merge()?;
+        }
         self.review_warnings(before, may_have_mended)?;
         self.unlist_recovered(|loss, places| {
             if loss.node != self.node() || may_have_mended {

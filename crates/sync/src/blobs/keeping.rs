@@ -62,7 +62,18 @@ impl State {
 
     /// Whether an offer need go no further than this node for a first receipt.
     pub(super) fn settles(&self, offer: &Offer) -> bool {
-        self.role.is_keeper && can_settle(&self.scopes, offer)
+        self.role.is_keeper
+            && can_settle(&self.scopes, offer)
+            && !(offer.is_orphan && self.leaves_to_another(offer))
+    }
+
+    /// Whether another keeper must sign for a file with no row before this one may do so without its bytes. A regional depot
+    /// with no history has no use for them, but an undo on a full depot may.
+    pub(super) fn leaves_to_another(&self, offer: &Offer) -> bool {
+        self.is_forgetful
+            && self.scopes != ScopeSet::Everything
+            && offer.seal.is_some()
+            && offer.first_keeper.is_none()
     }
 }
 

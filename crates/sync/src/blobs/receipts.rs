@@ -125,7 +125,9 @@ impl Exchange {
         } else {
             finding.is_backed_up |= is_recorded(ROWLESS_BACKUP)?;
             let is_unneeded = || is_forgetful(&self.store) && !self.is_awaited_anew(id);
-            self.has_ended(snapshot, offer)?
+            let is_left_to_another = self.state.lock().leaves_to_another(offer);
+            !is_left_to_another
+                && self.has_ended(snapshot, offer)?
                 && (offer.seal.is_none() || (is_recorded(ROWLESS)? && (is_here || is_unneeded())))
         };
         Ok(can_sign.then_some(finding))

@@ -199,7 +199,14 @@ impl Exchange {
         };
         let head = snapshot.head(dot.scope, dot.writer)?;
         Ok(head.map_or(0, |head| head.position) >= dot.position
-            && self.would_see(snapshot, offer)?)
+            && self.would_see(snapshot, offer)?
+            && !self.may_have_lost_row(snapshot, dot.scope)?)
+    }
+
+    /// Whether a row of `scope` may be missing because of a salvage.
+    fn may_have_lost_row(&self, snapshot: &Snapshot, scope: ScopeId) -> Result<bool> {
+        let with_holes = snapshot.scopes_with_holes(&|it| !self.authority.has_left(&it))?;
+        Ok(with_holes.contains(&scope) || (scope == UNKNOWN_DOT.scope && !with_holes.is_empty()))
     }
 
     /// A keeper's part: takes an offered file that no row refers to. Tells whether it must fetch the bytes first.

@@ -3,7 +3,7 @@
 use siding_store::{BlobId, Dependency, ScopeId, Snapshot, Version};
 
 use super::Exchange;
-use super::records::{self, BACKUP};
+use super::records::{self, BACKUP, Stage};
 use super::reference::Reference;
 use crate::error::Result;
 
@@ -21,17 +21,25 @@ pub enum FileState {
 }
 
 impl Exchange {
-    /// The ordinary values that are here, and the attachments that this node is a keeper of, each with its write.
+    /// The files here that no receipt speaks for, each with its write: the ordinary values, the attachments that this node is a
+    /// keeper of, and those that it has fetched for a reader. The node that supplied one of those may have been lost since.
     pub fn kept_files(&self, snapshot: &Snapshot) -> Result<Vec<(BlobId, Dependency)>> {
+        self.catch_up()?;
         let is_keeper = self.state.lock().role.is_keeper;
+        let is_fetched = |id| {
+            let record = self.state.lock().custody.get(id);
+            record.is_some_and(|it| it.stage == Stage::Released)
+        };
         let mut files = Vec::new();
         for found in snapshot.blobs(None) {
             let (id, is_attachment) = found?;
-            if (is_keeper || !is_attachment)
+            if (is_keeper || !is_attachment || is_fetched(id))
                 && self.store.blobs().has(&id)
                 && let Some(reference) = Reference::find(snapshot, id)?
                 && reference.dot.scope != ScopeId::LOCAL
-                && (!reference.is_attachment || self.state.lock().keeps(&reference))
+                && (!reference.is_attachment
+                    || is_fetched(id)
+                    || self.state.lock().keeps(&reference))
             {
                 files.push((id, reference.dot));
             }

@@ -5,6 +5,8 @@
 //! have been told not to. So such a copy is neither dropped nor left in doubt. It is set aside: nobody
 //! asks about it again, and it takes no room from the writer's later commits.
 //!
+//! So is the copy of one whose scope this node has lost since it said "stored". It cannot tell whether any other node has the rows.
+//!
 //! ```text
 //! key                                       value
 //! interrupted/ | the key of its header      nothing

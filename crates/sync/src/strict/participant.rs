@@ -1,6 +1,9 @@
 //! The peer's side of strict mode: keeps one writer's prepared transactions for the life of a
 //! connection, and answers for them.
 //!
+//! The writer picks its peers by a roster that may be out of date. So this node says "stored" only while it holds every scope of the
+//! transaction, and is to go on holding them. If it loses one afterwards, sync will never bring the rows, and it keeps its copy.
+//!
 //! A full or failing disk does not end the connection. The writer is told of each transaction that
 //! was not stored, and a prepared transaction that cannot be removed is kept until it can.
 
@@ -8,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use siding_store::{Dependency, Version, WriteSet};
+use siding_store::{Dependency, ScopeId, Version, WriteSet};
 
 use super::prepared::{self, Header, PreparedKey, is_met};
 use super::{Channel, Message, Request, encode, interrupted, malformed};
@@ -51,6 +54,8 @@ struct Open {
     is_lost: bool,
     /// From [`Message::Decided`].
     is_of_earlier_run: bool,
+    /// Those that the parts which have come by this connection write.
+    scopes: BTreeSet<ScopeId>,
     /// Its large values. It is not stored until they are all here.
     blobs: Vec<Arc<Fetch>>,
 }
@@ -262,7 +267,9 @@ impl Participant {
                 awaited,
             } => {
                 let awaited = BTreeSet::from_iter(awaited);
-                let blobs = prepared::check_rows(self.replica(), writer, &rows, &awaited)?;
+                let (blobs, scopes) =
+                    prepared::check_rows(self.replica(), writer, &rows, &awaited)?;
+                self.open.entry(id).or_default().scopes.extend(scopes);
                 // Or a thief could add to a copy that no limit counts.
                 let snapshot = self.replica().store.snapshot();
                 interrupted::unmark(&snapshot, write_set, PreparedKey { writer, id })?;
@@ -370,6 +377,13 @@ impl Participant {
                 it.write.contains(dependency.scope) && !it.read.contains(dependency.scope)
             })
         };
+        let is_to_hold =
+            |scope: &ScopeId| rights.as_ref().is_some_and(|it| it.read.contains(*scope));
+        let holds = |scope: &ScopeId| {
+            is_to_hold(scope)
+                && snapshot.holdings().contains(*scope)
+                && !snapshot.hidden_scopes().contains(scope)
+        };
         let (writer, mut interrupted) = (self.channel.peer, Vec::new());
         for (&id, open) in &mut self.open {
             match &open.wait {
@@ -377,7 +391,11 @@ impl Participant {
                     self.channel.send(Message::NoRoom { id });
                     open.wait = Wait::Writer;
                 }
-                Wait::Before(needs) if open.has_blobs() && is_met(&snapshot, needs)? => {
+                Wait::Before(needs)
+                    if open.has_blobs()
+                        && open.scopes.iter().all(holds)
+                        && is_met(&snapshot, needs)? =>
+                {
                     self.channel.send(Message::Stored { id });
                     open.wait = Wait::Writer;
                 }
@@ -386,7 +404,13 @@ impl Participant {
                     ended.push(id);
                 }
                 // The scope has been taken from this node, which will never apply the transaction.
-                Wait::Reach(needs) if needs.iter().any(is_lost) => ended.push(id),
+                Wait::Reach(needs) if needs.iter().any(is_lost) => {
+                    if prepared::is_worth_keeping(&snapshot, PreparedKey { writer, id })? {
+                        interrupted.push(id);
+                    } else {
+                        ended.push(id);
+                    }
+                }
                 Wait::Sync(ticket, needs) if *ticket <= exchanged => {
                     let kept = Vec::from_iter(
                         needs
@@ -397,9 +421,10 @@ impl Participant {
                     if !is_met(&snapshot, &kept)? {
                         continue;
                     }
-                    if open.is_of_earlier_run
-                        && prepared::is_worth_keeping(&snapshot, PreparedKey { writer, id })?
-                    {
+                    let name = PreparedKey { writer, id };
+                    let may_never_come = open.is_of_earlier_run
+                        || !prepared::scopes(&snapshot, name)?.iter().all(is_to_hold);
+                    if may_never_come && prepared::is_worth_keeping(&snapshot, name)? {
                         interrupted.push(id);
                     } else {
                         ended.push(id);

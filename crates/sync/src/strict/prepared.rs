@@ -147,6 +147,20 @@ pub(super) fn blob_bytes(rows: &Rows) -> u64 {
     bytes
 }
 
+/// The scopes that a stored transaction writes.
+pub(super) fn scopes(snapshot: &Snapshot, name: PreparedKey) -> Result<BTreeSet<ScopeId>> {
+    let (mut scopes, mut cursor) = (BTreeSet::new(), snapshot.locals(&name.header()));
+    while let Some((key, value)) = cursor.advance()? {
+        let (_, is_header) = PreparedKey::parse(key)?;
+        if !is_header {
+            for (_, change) in decode::<Rows>(value)? {
+                scopes.extend(Document::decode(&change)?.scopes());
+            }
+        }
+    }
+    Ok(scopes)
+}
+
 /// Whether a prepared transaction may have been committed, and has something that `snapshot` lacks.
 pub(super) fn is_worth_keeping(snapshot: &Snapshot, name: PreparedKey) -> Result<bool> {
     // One that was never whole here is on enough other peers if it was committed.
@@ -271,14 +285,14 @@ pub(super) fn remove(replica: &Replica, writer: NodeId, ids: &[Version]) -> Resu
 }
 
 /// Refuses rows that `writer` could not have sent by sync. Settling commits them in this node's
-/// name. Returns the large values that they refer to, but for the `awaited` attachments.
+/// name. Returns the large values that they refer to, but for the `awaited` attachments, and their scopes.
 pub(super) fn check_rows(
     replica: &Replica,
     writer: NodeId,
     rows: &Rows,
     awaited: &BTreeSet<BlobId>,
-) -> Result<Vec<BlobId>> {
-    let mut blobs = Vec::new();
+) -> Result<(Vec<BlobId>, BTreeSet<ScopeId>)> {
+    let (mut blobs, mut scopes) = (Vec::new(), BTreeSet::new());
     let mut signers = Signers::default();
     let (authority, fleet) = (&replica.authority, replica.store.fleet());
     let rights = authority
@@ -297,6 +311,7 @@ pub(super) fn check_rows(
             if !rights.write.contains(cell.scope) {
                 return Err(malformed("it writes outside its writer's scopes"));
             }
+            scopes.insert(cell.scope);
             let is_located = !cell.column.is_location() || Location::decode(&cell.value).is_some();
             let is_signed = !key.table.is_catalog() || cell.verified_signer(fleet, *key).is_some();
             if cell.version.time.micros == 0 || !is_located || !is_signed {
@@ -339,7 +354,7 @@ pub(super) fn check_rows(
             .check(&*authority.review(&[]))
             .map_err(|why| malformed(&why))?;
     }
-    Ok(blobs)
+    Ok((blobs, scopes))
 }
 
 /// Whether a node with these scopes can have seen the row, and leaves it within them. The store

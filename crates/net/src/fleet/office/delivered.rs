@@ -84,12 +84,15 @@ impl Node {
         marks: impl IntoIterator<Item = (NodeId, Part, Moment)>,
         fetched: &ScopeSet,
     ) {
+        // Where there are holes, the peer may have rows behind the heads that this node has fetched.
+        let Ok(with_holes) = self.scopes_with_holes(&self.store.snapshot()) else {
+            return;
+        };
         let mut has_moved = false;
         for (author, part, at) in marks {
-            if let Some(author) = self
-                .authority
-                .member(author)
-                .filter(|it| it.node != self.id)
+            if let Some(author) = self.authority.member(author)
+                && author.node != self.id
+                && !with_holes.iter().any(|it| author.ever_held.contains(*it))
             {
                 has_moved |=
                     self.with_ledger(|ledger, _| ledger.take_in(&author, (part, at), fetched));

@@ -1,70 +1,29 @@
-//! What a depot can vouch for: its disk, and the record of its latest backup.
-//!
-//! A restored folder has the record of the backup before the one that it came from. That says too little, and never too much.
+//! What a depot can vouch for: its disk, and its latest backup. This is the one answer to "has that node this write?".
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::HashMap;
 
-use siding_store::{BlobId, Dot, ScopeId, Seq, Snapshot, WriterId};
+use siding_store::Dot;
 use siding_sync::blobs::FileState;
 
-use crate::greeting::encode;
+use super::backups;
+use crate::Result;
 use crate::node::Node;
 use crate::vouching::{Kept, Page};
-use crate::{Result, local};
-
-/// The positions of one scope's lanes in a backup.
-type BackupHeads = BTreeMap<WriterId, Seq>;
-
-/// Records the heads of a backup that has been kept, in place of the last one's. It is `lacking` some large values.
-pub(crate) fn record_backup(
-    node: &Node,
-    saved: &Snapshot,
-    lacking: &HashSet<BlobId>,
-) -> Result<()> {
-    let blobs = node.replica.blobs();
-    let mut scopes = BTreeMap::<ScopeId, BackupHeads>::new();
-    for scope in saved.scopes()? {
-        for found in saved.heads(scope, WriterId::MIN..=WriterId::MAX) {
-            let (writer, head) = found?;
-            scopes
-                .entry(scope)
-                .or_default()
-                .insert(writer, head.position);
-        }
-    }
-    // A row is not saved without its ordinary values, unless those are lost for good.
-    for &id in lacking {
-        if let Some(write) = blobs.write_of_ordinary(saved, id)?
-            && let Some(heads) = scopes.get_mut(&write.scope)
-            && let Some(position) = heads.get_mut(&write.writer)
-        {
-            *position = write.position.saturating_sub(1).min(*position);
-        }
-    }
-    let now = node.store.snapshot();
-    let mut draft = node.store.draft(&now);
-    let mut earlier = now.locals(local::BACKUP_HEADS);
-    while let Some((key, _)) = earlier.advance()? {
-        if !scopes.keys().any(|it| local::backup_key(*it) == key) {
-            draft.delete_local(key);
-        }
-    }
-    for (scope, heads) in scopes {
-        draft.put_local(&local::backup_key(scope), &encode(&heads));
-    }
-    node.store.commit(draft)?;
-    Ok(())
-}
 
 /// How this depot keeps each entry of `page`.
 pub(super) fn kept_here(node: &Node, page: &Page) -> Result<Vec<Kept>> {
     let (store, blobs, scope) = (&node.store, node.replica.blobs(), page.scope);
     let snapshot = store.snapshot();
     let may_lose_it = store.may_go_back() || store.is_damaged() || store.needs_salvage();
-    if may_lose_it || node.shut_out().is_some() || !snapshot.holdings().contains(scope) {
+    // A hole in any lane counts, since the write that is lost may be the one that replaced the asker's.
+    if may_lose_it
+        || node.shut_out().is_some()
+        || !snapshot.holdings().contains(scope)
+        || node.scopes_with_holes(&snapshot)?.contains(&scope)
+    {
         return Ok(vec![Kept::Not; page.entries.len()]);
     }
-    let backup: BackupHeads = local::read(store, &local::backup_key(scope))?.unwrap_or_default();
+    let backup = backups::heads_in_backup(store, scope)?;
     let mut lacks_values_of = HashMap::new();
     let mut answer = Vec::new();
     for entry in &page.entries {
