@@ -26,6 +26,8 @@ impl Level {
     pub const FIRST: Self = Self(0);
     /// That of 0.7.0.
     pub const SECOND: Self = Self(1);
+    /// That of 0.8.0.
+    pub const THIRD: Self = Self(2);
     /// Only tests use it. It stands for the next release.
     pub const TEST: Self = Self(100);
 }
@@ -40,7 +42,7 @@ pub struct Levels {
 impl Levels {
     pub const THIS_RELEASE: Self = Self {
         oldest: Level::FIRST,
-        newest: Level::SECOND,
+        newest: Level::THIRD,
     };
 
     /// The level of a connection between the two, if they have any in common.
