@@ -2,7 +2,7 @@
 import datetime
 import time
 
-from rig import Profile, answer, case, expected_failure, until
+from rig import Profile, answer, case, until
 from steps_ageing import ROWS, RULES, Calendar, work
 from steps_ageing import SCHEMA as AGEING
 from steps_photos import ATTACH, SCOPE, TABLE, count, digest, go_offline, read, take
@@ -34,7 +34,6 @@ def return_after_a_reassignment(f, is_distrusted):
         f.expect(office.one("SELECT count(*) FROM jobs") == 1, "not-late: the office said that the tablet had delivered, and the wipe has erased the only copy")
 
 
-@expected_failure
 @case("wrong", "GRANT-6")
 def tablet_whose_work_is_refused_for_lapsed_rights_has_not_delivered(f):
     return_after_a_reassignment(f, True)
@@ -60,7 +59,6 @@ def depot_that_reaches_only_its_neighbour(f, is_narrowed):
     depot.heal()
 
 
-@expected_failure
 @case("wrong", "GRANT-7")
 def depot_that_has_lost_a_scope_has_not_delivered_until_it_has_handed_it_over(f):
     depot_that_reaches_only_its_neighbour(f, True)
@@ -99,7 +97,6 @@ def found_tablet_visits_its_depot(f, depots_drop_periods):
     f.expect(not is_said or office.one("SELECT note FROM visits") == "late", "not-late: the office says that the tablet has delivered, and lacks its edit")
 
 
-@expected_failure
 @case("wrong", "GRANT-8")
 def tablet_has_not_delivered_through_a_depot_that_has_dropped_its_period(f):
     found_tablet_visits_its_depot(f, True)
@@ -133,7 +130,6 @@ def photograph_is_half_sent(f, is_deleted):
         f.expect((got := read(office, 1)) == digest(1, 5_000_000), f"not-late: the office said that the tablet had delivered, and after the wipe gives {got}")
 
 
-@expected_failure
 @case("wrong", "GRANT-17")
 def tablet_that_owes_the_photograph_of_a_row_that_the_office_deleted_has_not_delivered(f):
     photograph_is_half_sent(f, True)

@@ -81,3 +81,16 @@ def depot_that_was_restored_without_its_values_counts_them_as_backed_up(f):
 @case("held")
 def depot_that_was_restored_from_its_first_backup_counts_nothing_as_backed_up(f):
     restore_without_values(f, backups=1)
+
+
+@case("loss", "VOUCH-3")
+def backup_of_a_new_fleet_does_not_replace_the_last_good_one(f):
+    """The restore has failed, and the service has founded a fleet on the empty folder."""
+    depot = f.add("depot")
+    depot.run([*READINGS, "INSERT INTO readings VALUES (1, 1, 0, repeat('large', 10000))"])
+    back_up(f, depot)
+    depot.kill()
+    depot.enrol()
+    nightly = subprocess.run(f.command("backup", "--data", depot.dir, f"{depot.dir}.backup"), capture_output=True, text=True)
+    f.expect(nightly.returncode == 1 and "another fleet" in nightly.stderr, f"refused: {nightly.stderr[-200:]}")
+    f.expect((got := answer(restore(f, depot), VALUE)) == [("large",)], f"no-loss: the backup gives {got}")

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use siding_store::BlobId;
 
-use crate::file::{MAGIC, Reader, Record};
+use crate::file::{Header, MAGIC, Reader, Record};
 
 /// Finds large values in an earlier file. It is read once at most, and only if one is asked for.
 pub struct EarlierFile {
@@ -34,7 +34,7 @@ impl EarlierFile {
     /// It fails if there is no telling, as when the file has a later release's format.
     pub fn find(&mut self, id: BlobId) -> Result<Option<Vec<u8>>> {
         if !self.is_opened {
-            self.reader = open(&self.path)?;
+            self.reader = open(&self.path)?.map(|(_, reader)| reader);
             self.is_opened = true;
         }
         while self.last.as_ref().is_none_or(|(last, _)| *last < id) {
@@ -55,10 +55,19 @@ impl EarlierFile {
         let bytes = found.map(|(_, bytes)| bytes);
         Ok(bytes.filter(|bytes| blake3::hash(bytes) == id.hash))
     }
+
+    /// Whether it is a backup of another fleet than the file at `new`. One that is damaged at its start is nobody's.
+    pub fn is_of_another_fleet(&self, new: &Path) -> Result<bool> {
+        let Ok(Some((earlier, _))) = open(&self.path) else {
+            return Ok(false);
+        };
+        let is_same = open(new)?.is_some_and(|(new, _)| new.fleet == earlier.fleet);
+        Ok(!earlier.is_seed() && !is_same)
+    }
 }
 
 /// `None` if there is no backup or seed at `path`.
-fn open(path: &Path) -> Result<Option<Reader<File>>> {
+fn open(path: &Path) -> Result<Option<(Header, Reader<File>)>> {
     let mut file = match File::open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         opened => opened?,
@@ -69,5 +78,5 @@ fn open(path: &Path) -> Result<Option<Reader<File>>> {
         return Ok(None);
     }
     file.rewind()?;
-    Ok(Some(Reader::open(file)?.1))
+    Ok(Some(Reader::open(file)?))
 }

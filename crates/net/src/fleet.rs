@@ -10,6 +10,7 @@ pub(crate) mod last_seen;
 pub(crate) mod leaving;
 pub(crate) mod mutual_mending;
 pub(crate) mod office;
+pub(crate) mod owed;
 pub(crate) mod placement;
 pub(crate) mod releases;
 pub(crate) mod restrictions;

@@ -179,7 +179,7 @@ impl Notice {
             | Self::Absorbed { .. }
             | Self::Outdated { .. }
             | Self::Safety { .. } => Level::FIRST,
-            Self::Office { .. } => Level::SECOND,
+            Self::Office(notice) => notice.level(),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use siding_members::{Coverage, Feature, LastFullDepot, Member, Membership, Refusal, Remains};
@@ -552,34 +552,23 @@ impl Network {
 
     /// The commits of this node's clients that have not come this far, if there are any.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
-        if reached == Reached::Depot && self.is_own_depot() {
+        if reached == Reached::Depot && self.node.is_own_depot() {
             return None;
         }
         self.node.unsynced(reached)
     }
 
-    /// A depot's own disk counts, for as long as it is a depot of its fleet. One that has lost
-    /// scopes holds them until it has handed them over, but is their depot no more.
-    fn is_own_depot(&self) -> bool {
-        let snapshot = self.node.store.snapshot();
-        let holds_no_more = |own: Arc<Member>| own.readable.includes(snapshot.holdings());
-        self.node.is_depot(self.node.id)
-            && self
-                .node
-                .authority
-                .member(self.node.id)
-                .is_some_and(holds_no_more)
-            && self.shut_out().is_none()
+    /// Whether a depot has the commit with this number and all before it, with their attachments.
+    pub fn has_reached_depot(&self, commit: u64) -> Result<bool> {
+        Ok(!self.node.owed(Reached::Depot)?.has_any_through(commit))
     }
 
     /// This node's own attachments that no depot has, if there are any.
     pub fn undelivered(&self) -> Result<Option<Undelivered>> {
-        if self.is_own_depot() {
+        if self.node.is_own_depot() {
             return Ok(None);
         }
-        let is_shut_out = self.shut_out().is_some();
-        self.node.replica.blobs().set_shut_out(is_shut_out);
-        Ok(self.node.replica.blobs().undelivered(Instant::now())?)
+        self.node.undelivered()
     }
 
     /// Fetches those of the blobs that are not here, side by side, and counts them all as just used.

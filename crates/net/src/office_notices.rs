@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use siding_members::Level;
 use siding_store::{NodeId, ScopeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +22,24 @@ pub enum OfficeNotice {
     AskForClock,
     /// The sender's clock in microseconds, plus all that it knows it to have been set back.
     Clock(i64),
+    /// Asks for one [`OfficeNotice::Delivered`], once the receiver owes nothing that it has committed until now.
+    AskIfDelivered,
+    Delivered,
+}
+
+impl OfficeNotice {
+    pub(crate) fn level(&self) -> Level {
+        match self {
+            Self::AskForMarks { .. }
+            | Self::Marks(_)
+            | Self::EventSums(_)
+            | Self::Events(_)
+            | Self::CutOff(_)
+            | Self::AskForClock
+            | Self::Clock(_) => Level::SECOND,
+            Self::AskIfDelivered | Self::Delivered => Level::THIRD,
+        }
+    }
 }
 
 /// A part of one node's work.

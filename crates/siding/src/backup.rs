@@ -118,6 +118,13 @@ impl Destination for Files {
 
     fn keep(&mut self) -> Result<()> {
         let file = self.unfinished.take().context("the node finished twice")?;
+        // After a failed restore, a service that founds a fleet starts on the empty folder, and is backed up that night.
+        ensure!(
+            !self.earlier.is_of_another_fleet(file.path())?,
+            "{} is the backup of another fleet, so it is not replaced. If this node should have that fleet's rows, \
+             restore it; otherwise move the file aside or choose another name",
+            self.path.display()
+        );
         self.blobs.sync()?;
         file.as_file().sync_all()?;
         // If there is no file, its directory may be that of a backup which was renamed without it.

@@ -29,7 +29,7 @@ pub use relations::{open, relation, relations, rows};
 pub use roles::ON_TABLETS;
 use siding_members::{CopyPolicy, LastFullDepot, Remains, Scopes, Terms};
 use siding_net::Effort;
-use siding_store::{Dot, Reached, ScopeId};
+use siding_store::{Dot, ScopeId};
 use siding_tables::catalog::{Mode, ScopeRule};
 use siding_tables::rights::Privilege;
 use siding_tables::{Oid, RowId, TableLock, Wait, from_coded, from_members, from_store};
@@ -496,18 +496,12 @@ fn reached_depot(call: &Call) -> Result<Value> {
     } else {
         last
     };
-    let oldest_unsynced = engine
-        .network
-        .unsynced(Reached::Depot)
-        .map_or(last + 1, |unsynced| unsynced.oldest_number);
-    let may_be_lost = call.has(0) && engine.database.store().has_skipped_commit(commit);
-    if commit >= oldest_unsynced || may_be_lost {
+    // A number that no commit has yet has reached nobody.
+    if commit > last || (call.has(0) && engine.database.store().has_skipped_commit(commit)) {
         return Ok(false.into());
     }
-    let undelivered = engine.network.undelivered().map_err(from_network)?;
-    Ok(undelivered
-        .is_none_or(|it| commit < it.oldest_commit)
-        .into())
+    let has_reached = engine.network.has_reached_depot(commit);
+    Ok(has_reached.map_err(from_network)?.into())
 }
 
 /// Whether all that this node has is on two depots, or on one and in its latest backup.

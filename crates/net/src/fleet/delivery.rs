@@ -171,6 +171,10 @@ impl Node {
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
         self.note_departures();
         self.forget_former_holders();
+        // The depot that has lost them has kept its heads, and may have passed those on to any other.
+        let is_damaged_depot = |node| node != self.id && self.is_depot(node);
+        let lost = (self.store.snapshot()).has_writes_lost_by(&is_damaged_depot, self.id);
+        let counts_depots = lost.is_ok_and(|it| !it);
         self.store.unsynced_in(&|peer| {
             if self.authority.has_left(&peer) {
                 self.note_departure(peer);
@@ -178,7 +182,11 @@ impl Node {
             }
             // Whoever took a scope over from it may be lost by now, and so has to speak for itself.
             let member = self.authority.member(peer)?;
-            (reached == Reached::Peer || self.is_depot(peer)).then(|| member.holdings.clone())
+            let counts = match self.is_depot(peer) {
+                true => counts_depots,
+                false => reached == Reached::Peer,
+            };
+            counts.then(|| member.holdings.clone())
         })
     }
 

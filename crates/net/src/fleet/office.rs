@@ -2,6 +2,7 @@
 //!
 //! It travels as [notices](OfficeNotice), outside sync. No scope is held by every depot and by no tablet.
 
+mod authors_word;
 pub(crate) mod clock_check;
 mod cut_off;
 pub(crate) mod delivered;
@@ -57,6 +58,7 @@ pub(crate) struct Lane {
     unsent: mpsc::Sender<OfficeNotice>,
     to_send: tokio::sync::Mutex<mpsc::Receiver<OfficeNotice>>,
     pub marks: marks::Lane,
+    authors_word: authors_word::Lane,
     events: events::Lane,
     witnesses: witnesses::Lane,
     is_peer_cut_off: AtomicBool,
@@ -69,6 +71,7 @@ impl Default for Lane {
             unsent,
             to_send: to_send.into(),
             marks: marks::Lane::default(),
+            authors_word: authors_word::Lane::default(),
             events: events::Lane::default(),
             witnesses: witnesses::Lane::default(),
             is_peer_cut_off: AtomicBool::new(false),
@@ -107,6 +110,7 @@ pub(crate) async fn serve(node: &Arc<Node>, connection: &Connection) -> Ending {
         }
         tokio::select! {
             ending = marks::answer(node, connection) => ending,
+            ending = authors_word::answer(node, connection) => ending,
             ending = witnesses::ask(node, connection) => ending,
             ending = witnesses::answer(node, connection) => ending,
             ending = events::tell(node, connection) => ending,
@@ -130,6 +134,8 @@ pub(crate) async fn hear(
             lane.marks.hear_question(with_attachments)
         }
         OfficeNotice::Marks(marks) => lane.marks.hear_answer(marks),
+        OfficeNotice::AskIfDelivered => lane.authors_word.hear_question(),
+        OfficeNotice::Delivered => lane.authors_word.hear_answer(),
         OfficeNotice::AskForClock => lane.witnesses.hear_question(),
         OfficeNotice::Clock(reading) => lane.witnesses.hear_answer(reading),
         OfficeNotice::EventSums(sums) => lane.events.hear_sums(sums),

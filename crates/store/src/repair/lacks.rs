@@ -85,7 +85,7 @@ impl Snapshot {
         if !self.has_had_losses() {
             return Ok(DotSet::default());
         }
-        let (mut suspect, mut cleared) = (self.listed_places()?, DotSet::default());
+        let (mut suspect, mut cleared) = (self.listed_places(&|_| true)?, DotSet::default());
         for scope in self.scopes_with_losses()? {
             let holes = self.all_holes(scope)?;
             for report in self.reports(scope)? {
@@ -107,15 +107,34 @@ impl Snapshot {
         Ok(self.covered_part(&self.lost_writes(is_member)?)?.scopes())
     }
 
+    /// Whether this snapshot has writes of `author` that one of the `damaged` nodes has lost, and still lists.
+    pub fn has_writes_lost_by(
+        &self,
+        damaged: &dyn Fn(NodeId) -> bool,
+        author: NodeId,
+    ) -> Result<bool> {
+        if !self.has_had_losses() {
+            return Ok(false);
+        }
+        let listed = self.listed_places(damaged)?;
+        let present = without(&listed, &self.vacant_part(&listed)?);
+        for ((scope, writer), ..) in present.spans().ranges() {
+            if (self.head(scope, writer)?).is_some_and(|head| head.origin.node == author) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether any node of the fleet has ever lost a write to damage.
     pub fn knows_of_losses(&self) -> bool {
         self.has_had_losses()
     }
 
-    /// What the entries that nobody has dismissed name, but for the places that are known to be no holes.
-    fn listed_places(&self) -> Result<DotSet> {
+    /// What the `damaged` nodes' entries name, but for those that are dismissed, and the places that are known to be no holes.
+    fn listed_places(&self, damaged: &dyn Fn(NodeId) -> bool) -> Result<DotSet> {
         let (mut listed, mut is_open_ended) = (DotSet::default(), false);
-        for (id, mut places, are_holes_told) in self.places_of_losses()? {
+        for (id, mut places, are_holes_told) in self.places_of_losses(damaged)? {
             if !self.document(RowKey::new(DISMISSALS, id))?.is_empty() {
                 continue;
             }
@@ -180,7 +199,7 @@ impl Store {
         if !snapshot.has_had_losses() {
             return Ok(());
         }
-        let (listed, replacement) = (snapshot.listed_places()?, snapshot.replacement()?);
+        let (listed, replacement) = (snapshot.listed_places(&|_| true)?, snapshot.replacement()?);
         let mut records = BTreeMap::new();
         for scope in snapshot.scopes_with_losses()? {
             let holes = snapshot.all_holes(scope)?;

@@ -163,10 +163,16 @@ impl Snapshot {
         self.vacant_part(&places)
     }
 
-    /// Each entry's id, the places that it names, and whether the fleet knows all holes of its salvage.
-    pub(super) fn places_of_losses(&self) -> Result<Vec<(RowId, DotSet, bool)>> {
+    /// For each entry of the `damaged` nodes: its id, the places that it names, and whether the fleet knows all holes of its salvage.
+    pub(super) fn places_of_losses(
+        &self,
+        damaged: &dyn Fn(NodeId) -> bool,
+    ) -> Result<Vec<(RowId, DotSet, bool)>> {
         let mut entries = Vec::new();
-        for (key, entry, _) in self.loss_entries()? {
+        for (key, entry, loss) in self.loss_entries()? {
+            if !damaged(loss.node) {
+                continue;
+            }
             entries.push((key.row, places_in(&entry), entry.cell(HOLES_TOLD).is_some()));
         }
         Ok(entries)

@@ -64,16 +64,13 @@ impl State {
     pub(super) fn settles(&self, offer: &Offer) -> bool {
         self.role.is_keeper
             && can_settle(&self.scopes, offer)
-            && !(offer.is_orphan && self.leaves_to_another(offer))
+            && !(offer.is_orphan && self.leaves_to_full_depot(offer))
     }
 
-    /// Whether another keeper must sign for a file with no row before this one may do so without its bytes. A regional depot
-    /// with no history has no use for them, but an undo on a full depot may.
-    pub(super) fn leaves_to_another(&self, offer: &Offer) -> bool {
-        self.is_forgetful
-            && self.scopes != ScopeSet::Everything
-            && offer.seal.is_some()
-            && offer.first_keeper.is_none()
+    /// Whether a full depot must sign for a file with no row before this one may. A regional depot with no history would sign
+    /// without the bytes, which an undo on a full depot may need.
+    pub(super) fn leaves_to_full_depot(&self, offer: &Offer) -> bool {
+        self.is_forgetful && self.scopes != ScopeSet::Everything && offer.seal.is_some()
     }
 }
 

@@ -173,10 +173,10 @@ impl Ledger {
     /// Raises the mark of all of the author's rows to the earliest of its regions'.
     pub fn join_regions(&mut self, author: &Member) -> bool {
         let (node, held) = (author.node, regions(&author.holdings));
-        // A tablet may have work in a scope that it has lost, until a depot notes that it has handed that over.
-        let may_owe_others = !author.role().is_depot()
-            && author.lapses_at.is_none()
-            && regions(&author.ever_held) != held;
+        // A node may have work in a scope that it has lost, until a depot notes that it has handed that over. No such note is
+        // made of a scope that a depot has shed by placement.
+        let may_owe_others =
+            author.lapses_at.is_none() && regions(&author.ever_held) != regions(&author.lasting);
         let marks = held
             .iter()
             .flatten()

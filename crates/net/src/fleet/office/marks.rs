@@ -12,6 +12,8 @@
 //!                           rows, answer  --------------------->  marks the tablet
 //! ```
 //!
+//! A node's own mark also waits for [its word](super::authors_word).
+//!
 //! A probe is a message that 0.6.0 answers too. Whoever asks for marks sets the pace, so a link carries at most so many a second
 //! however large the fleet is. Tablets keep marks only of their mates, for the depot to hear of those that never call it.
 
@@ -28,7 +30,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::ledger::{MarkTable, Moment};
-use super::{takes_notices, until};
+use super::{authors_word, takes_notices, until};
 use crate::fleet::catching_up::Freshness;
 use crate::node::Node;
 use crate::office_notices::{Marks, OfficeNotice, Part};
@@ -132,11 +134,14 @@ async fn mark_peer(node: &Node, connection: &Connection, turn: &tokio::sync::Mut
     loop {
         // One that is catching up may lack work of its own.
         if connection.peer_has_joined.load(Ordering::Relaxed) && !is_stale(connection) {
-            let _turn = turn.lock().await;
+            let held_turn = turn.lock().await;
             rows.mark_unchanged();
             let asked_at = node.with_ledger(|_, now| now);
             let fetched = probe(node, connection).await;
-            node.take_in_marks([(peer, Part::AllRows, asked_at)], &fetched);
+            drop(held_turn);
+            if authors_word::obtain(node, connection).await {
+                node.take_in_marks([(peer, Part::AllRows, asked_at)], &fetched);
+            }
         }
         timer::sleep(least_pause).await;
         pause = match timer::timeout(pause - least_pause, rows.changed()).await {
