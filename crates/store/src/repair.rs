@@ -5,7 +5,7 @@ mod damaged_database;
 mod damaged_segments;
 mod holes;
 pub(crate) mod kept_heads;
-pub(crate) mod lacks;
+mod lacks;
 mod local_rows;
 pub(crate) mod losses;
 mod missed_deletes;

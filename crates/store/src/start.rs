@@ -303,7 +303,8 @@ impl Store {
             own_merges: AtomicU64::new(0),
             survey_turn: Mutex::default(),
             salvage_turn,
-            hole_reviews: Default::default(),
+            follows_holes: AtomicBool::new(false),
+            holes_turn: Mutex::default(),
             salvage_lacked_room: AtomicBool::new(false),
             is_closed: false.into(),
         };

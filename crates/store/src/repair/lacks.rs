@@ -16,9 +16,8 @@
 //! No row is kept or removed on the word of either.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use siding_crdt::{ColumnId, DotSet, Location, NodeId, RowId, RowKey, ScopeId, TableId};
 use siding_disk::{Error, Result};
@@ -44,12 +43,6 @@ struct Report {
     present: DotSet,
     /// Those at which it has had one, and has none now.
     overwritten: DotSet,
-}
-
-#[derive(Default)]
-pub(crate) struct HoleReviews {
-    is_started: AtomicBool,
-    turn: Mutex<()>,
 }
 
 fn row_of(scope: ScopeId) -> RowKey {
@@ -180,12 +173,12 @@ impl Snapshot {
 impl Store {
     /// For a node that will be asked what it has. From now on each merge that may fill a hole [takes note](Self::review_holes) of that.
     pub fn follow_holes(&self) {
-        self.hole_reviews.is_started.store(true, Ordering::Release);
+        self.follows_holes.store(true, Ordering::Release);
     }
 
     /// It must come before the places that a merge has filled are taken off the list of losses.
     pub(crate) fn review_holes_after_merge(&self) -> Result<()> {
-        if self.hole_reviews.is_started.load(Ordering::Acquire) {
+        if self.follows_holes.load(Ordering::Acquire) {
             self.review_holes(false)?;
         }
         Ok(())
@@ -194,7 +187,7 @@ impl Store {
     /// Records which holes have items here, and tells the fleet what it needs to know of that. Call it now and then, since no
     /// commit says that it has overwritten one.
     pub fn review_holes(&self, is_depot: bool) -> Result<()> {
-        let _turn = self.hole_reviews.turn.lock();
+        let _turn = self.holes_turn.lock();
         let snapshot = self.snapshot();
         if !snapshot.has_had_losses() {
             return Ok(());
