@@ -171,6 +171,10 @@ impl Node {
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
         self.note_departures();
         self.forget_former_holders();
+        // The depot that has lost them has kept its heads, and may have passed those on to any other.
+        let is_damaged_depot = |node| node != self.id && self.is_depot(node);
+        let lost = (self.store.snapshot()).has_writes_lost_by(&is_damaged_depot, self.id);
+        let counts_depots = lost.is_ok_and(|it| !it);
         self.store.unsynced_in(&|peer| {
             if self.authority.has_left(&peer) {
                 self.note_departure(peer);
@@ -178,7 +182,11 @@ impl Node {
             }
             // Whoever took a scope over from it may be lost by now, and so has to speak for itself.
             let member = self.authority.member(peer)?;
-            (reached == Reached::Peer || self.is_depot(peer)).then(|| member.holdings.clone())
+            let counts = match self.is_depot(peer) {
+                true => counts_depots,
+                false => reached == Reached::Peer,
+            };
+            counts.then(|| member.holdings.clone())
         })
     }
 
@@ -580,6 +588,7 @@ impl Node {
         let sequence = snapshot.sequence();
         // It takes back what it has said before.
         let is_shut_out = self.shut_out().is_some();
+        let with_holes = self.scopes_with_holes(&snapshot)?;
         for (id, open) in &mut state.open {
             if open.enquiry.asker == self.id {
                 continue;
@@ -588,6 +597,11 @@ impl Node {
             let known = open.statements.get(&(self.id, run));
             if known.is_none() {
                 self.replica.blobs().ask_for_values_of(open.enquiry.asker);
+            }
+            for (position, (scope, _)) in positions.iter_mut().zip(&open.enquiry.lanes) {
+                if with_holes.contains(scope) {
+                    *position = 0;
+                }
             }
             // The asker would take its ordinary values to be here too.
             if self.replica.blobs().awaits_values_of(open.enquiry.asker) || is_shut_out {

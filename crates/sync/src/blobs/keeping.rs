@@ -62,7 +62,15 @@ impl State {
 
     /// Whether an offer need go no further than this node for a first receipt.
     pub(super) fn settles(&self, offer: &Offer) -> bool {
-        self.role.is_keeper && can_settle(&self.scopes, offer)
+        self.role.is_keeper
+            && can_settle(&self.scopes, offer)
+            && !(offer.is_orphan && self.leaves_to_full_depot(offer))
+    }
+
+    /// Whether a full depot must sign for a file with no row before this one may. A regional depot with no history would sign
+    /// without the bytes, which an undo on a full depot may need.
+    pub(super) fn leaves_to_full_depot(&self, offer: &Offer) -> bool {
+        self.is_forgetful && self.scopes != ScopeSet::Everything && offer.seal.is_some()
     }
 }
 
