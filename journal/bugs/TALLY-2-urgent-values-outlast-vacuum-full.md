@@ -1,6 +1,6 @@
 # TALLY-2: `VACUUM FULL` leaves the values of urgent transactions
 
-**Found by** an independent model-run test of erasing, with a marked value on each of 18 paths.
+**Found by** an independent model-run test of erasing, with a marked value on each of about 20 paths.
 
 **How it showed.** A tablet inserted a row under an urgent rule, and the depot overwrote a value of it. No node kept a history, and all were in sync. After two rounds of `VACUUM FULL` and a restart,
 the value was in a table of RocksDB on the depot, the tablet and its mate. collection.md lists what may keep a value, and has no urgent transactions.
