@@ -14,7 +14,7 @@ const PAUSE: Duration = Duration::from_millis(20);
 /// Blocks until no session needs a snapshot that is older than the present one.
 pub(crate) fn give_up(node: &Node) {
     let present = node.store.snapshot().sequence();
-    let mut behind = node.connections();
+    let mut behind = Vec::from_iter(node.peers.lock().kept_connections().cloned());
     wait_until(|| {
         behind.retain(|it| *it.last_applied.lock() < Some(present));
         behind.iter().all(|it| it.line.is_silent())
