@@ -2,7 +2,7 @@
 import subprocess
 
 import fleet
-from rig import answer, case, expected_failure, listed
+from rig import answer, case, listed
 from steps_collisions import apart, rows_listed
 from steps_dumps import restored
 
@@ -23,7 +23,6 @@ def merge_a_word_into_a_column_that_is_read_as_a_number(f, has_index):
                  f"delete-takes-only-matching-rows: {node.name} has lost the tablet's row, and lists {listed(node)}")
 
 
-@expected_failure
 @case("wrong", "CLASH-1")
 def late_row_that_fails_an_index_expression_is_not_taken_for_null(f):
     merge_a_word_into_a_column_that_is_read_as_a_number(f, has_index=True)
@@ -51,7 +50,6 @@ def shorten_a_possession_from_both_ends(f, rule):
     f.expect(answer(other, rules) == answer(depot, rules), f"dump-restores: only {answer(other, rules)} came back: {errors}")
 
 
-@expected_failure
 @case("promise", "CLASH-2")
 def merged_row_that_an_exclusion_constraint_refuses_is_listed(f):
     shorten_a_possession_from_both_ends(f, "EXCLUDE USING gist (line WITH =, int4range(first_km, last_km) WITH &&)")
@@ -73,7 +71,6 @@ def repeat_a_key_under_a_new_index(f, is_view):
         f.expect(len(rows) == 1 or rows_listed(node) == [("1",), ("2",)], f"listed: {node.name} has {rows} and lists {listed(node)}")
 
 
-@expected_failure
 @case("promise", "CLASH-6")
 def duplicates_of_a_late_refresh_are_listed(f):
     repeat_a_key_under_a_new_index(f, is_view=True)
@@ -99,7 +96,6 @@ def move_both_ends_of_a_booking(f, end):
     f.expect(new.rows("SELECT FROM pg_constraint WHERE conname = 'one_crew'"), f"restores: the constraint is missing; {complaint[:200]}")
 
 
-@expected_failure
 @case("promise", "OFFICE-13")
 def merged_row_on_which_its_constraints_expression_fails_is_listed_and_restored(f):
     """The booking ends before it starts. Its key counts as NULL, so it is in no list, and a restore cannot make the constraint."""
@@ -109,3 +105,50 @@ def merged_row_on_which_its_constraints_expression_fails_is_listed_and_restored(
 @case("held")
 def merged_row_on_which_its_constraints_expression_works_is_restored(f):
     move_both_ends_of_a_booking(f, 9)
+
+
+QUERIES = ["SELECT id FROM {} WHERE site = 1 ORDER BY id", "SELECT id FROM {} WHERE site = 2 AND gauge::int = 7", "SELECT id FROM {} WHERE site = 1 AND gauge::int = 7",
+           "SELECT id FROM {} WHERE site = 1 AND gauge::int IS NULL", "SELECT id FROM {} WHERE site = 1 ORDER BY gauge::int DESC LIMIT 1",
+           "SELECT max(gauge::int) FROM {} WHERE site = 1", "SELECT id FROM {} WHERE site = 2 ORDER BY gauge::int LIMIT 1",
+           "SELECT count(*) FROM {} WHERE gauge::int > 1990", "SELECT id FROM {} WHERE ARRAY[gauge::int] @> ARRAY[7]", "SELECT count(*) FROM {}"]
+
+
+def expect_answers_as_with_no_index(f, node, when):
+    for query in QUERIES:
+        indexed, plain = (answer(node, query.format(it)) for it in ("readings", "plain"))
+        f.expect(indexed == plain, f"index-agrees: {when}, {node.name} answers {str(indexed)[:80]} to {query}, and {str(plain)[:80]} with no index")
+
+
+@case("wrong", "CLASH-1")
+def indexes_of_each_kind_answer_as_their_table_while_a_row_fails_and_after_its_repair(f):
+    def both(sql):
+        return [sql.format(it) for it in ("readings", "plain")]
+    depot, tablet = f.pair(*both("CREATE TABLE {} (id int PRIMARY KEY, site int, gauge text)"),
+                           *both("INSERT INTO {} SELECT n, n % 100, n FROM generate_series(1, 2000) n"))
+    indexes = ["CREATE INDEX by_site ON readings (site, (gauge::int))", "CREATE INDEX wide ON readings (id) WHERE gauge::int > 1990",
+               "CREATE INDEX terms ON readings USING gin ((ARRAY[gauge::int]))"]
+    apart(f, depot, tablet, indexes, both("INSERT INTO {} VALUES (0, 1, 'wide')"))
+    tablet.stop()
+    tablet.start()
+    for node in f.nodes:
+        names = answer(node, "SELECT kind, constraint_name FROM siding.conflicts ORDER BY 2")
+        f.expect(names == [("check", it) for it in ("by_site", "terms", "wide")], f"listed: {node.name} lists {names}")
+        expect_answers_as_with_no_index(f, node, "with the row")
+    tablet.run(both("UPDATE {} SET gauge = '7' WHERE id = 0"))
+    f.sync()
+    for node in f.nodes:
+        f.expect(not listed(node), f"repair-ends-entry: {node.name} lists {listed(node)}")
+        expect_answers_as_with_no_index(f, node, "after its repair")
+    f.sound()
+
+
+@case("promise", "CLASH-1")
+def entry_of_a_failing_row_goes_with_its_index(f):
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, a int, b int)", "CREATE INDEX ratio ON readings ((100 / (a - b)))",
+                           "INSERT INTO readings VALUES (1, 5, 1)")
+    apart(f, depot, tablet, ["UPDATE readings SET a = 3"], ["UPDATE readings SET b = 3"])
+    f.expect(all(rows_listed(it) == [("1",)] for it in f.nodes), f"listed: {[listed(it) for it in f.nodes]}")
+    depot.run(["DROP INDEX ratio"])
+    f.sync()
+    f.expect(not any(listed(it) for it in f.nodes), f"only-broken-rows: {[listed(it) for it in f.nodes]}")
+    f.sound()

@@ -1,5 +1,6 @@
 """Values that a migration must show or list."""
-from rig import answer, case, connect, expected_failure
+from rig import answer, case, connect
+from steps_collisions import apart
 
 
 # Two nodes' late values of one column, from before and after a rewrite of it.
@@ -27,19 +28,16 @@ def write_late_on_both_sides_of_a_migration(f, using, ending):
         f.expect("rail cracked" in shown and "drain blocked" in shown, f"late-write-listed: {node.name} shows only {shown}")
 
 
-@expected_failure
 @case("loss", "CLASH-7")
 def late_values_from_both_sides_of_a_rewrite_are_listed_after_a_delete(f):
     write_late_on_both_sides_of_a_migration(f, "line || note", "DELETE FROM defects")
 
 
-@expected_failure
 @case("loss", "CLASH-7")
 def late_values_from_both_sides_of_a_rewrite_are_listed_after_a_drop(f):
     write_late_on_both_sides_of_a_migration(f, "line || note", "ALTER TABLE defects DROP note")
 
 
-@expected_failure
 @case("loss", "CLASH-7")
 def late_values_from_both_sides_of_a_rewrite_are_listed_after_a_cast(f):
     write_late_on_both_sides_of_a_migration(f, "line || note", "ALTER TABLE defects ALTER note TYPE int USING note::int")
@@ -66,7 +64,6 @@ def update_and_delete_unaware_of_a_converted_value(f, using):
         f.expect("rail cracked" in shown, f"update-of-deleted-row-listed: {node.name} shows only {shown}")
 
 
-@expected_failure
 @case("loss", "CLASH-17")
 def rewritten_value_is_listed_after_an_unaware_update_and_delete(f):
     update_and_delete_unaware_of_a_converted_value(f, "line || note")
@@ -93,7 +90,6 @@ def lose_a_value_and_then_convert_it(f, depots_mm):
         f.expect("rail cracked" in shown, f"lost-update-stays: {node.name} shows only {shown}")
 
 
-@expected_failure
 @case("loss", "CLASH-9")
 def lost_update_stays_listed_if_a_conversion_makes_it_equal_the_winner(f):
     lose_a_value_and_then_convert_it(f, 3)
@@ -114,7 +110,6 @@ def drop_a_tablets_text_after_an_edit_beside_it(f, policy):
     f.expect("rail cracked" in shown, f"drop-keeps: the depot shows only {shown}")
 
 
-@expected_failure
 @case("loss", "CLASH-15")
 def drop_keeps_a_tablets_value_whose_group_the_depot_has_edited(f):
     drop_a_tablets_text_after_an_edit_beside_it(f, "together")
@@ -126,21 +121,20 @@ def drop_keeps_a_tablets_value_whose_row_the_depot_has_edited(f):
 
 
 # A merge that passes a table's lock before the transaction has read the table.
-def overwrite_what_passed_a_lock(f, does_another_session_commit):
+def overwrite_what_passed_a_lock(f, does_another_session_commit, statement="UPDATE defects SET note = 'ok'"):
     depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, note text)", "INSERT INTO defects VALUES (1, 'open')", "CREATE TABLE log (n int)")
     with connect(tablet.port) as conn:
         conn.execute("BEGIN; LOCK TABLE defects")
         depot.run(["UPDATE defects SET note = 'rail cracked'"])
         f.sync()
         tablet.run(["INSERT INTO log VALUES (1)"] * does_another_session_commit)
-        conn.execute("UPDATE defects SET note = 'ok'; COMMIT")
+        conn.execute(f"{statement}; COMMIT")
     f.sync()
     for node in f.nodes:
         shown = all_that_shows(node, "defects")
         f.expect("rail cracked" in shown, f"listed: {node.name} shows only {shown}")
 
 
-@expected_failure
 @case("promise", "CLASH-16")
 def value_that_passes_an_unread_tables_lock_is_listed_beside_another_commit(f):
     overwrite_what_passed_a_lock(f, does_another_session_commit=True)
@@ -149,3 +143,56 @@ def value_that_passes_an_unread_tables_lock_is_listed_beside_another_commit(f):
 @case("held")
 def value_that_passes_an_unread_tables_lock_is_listed_on_a_quiet_node(f):
     overwrite_what_passed_a_lock(f, does_another_session_commit=False)
+
+
+@case("promise", "CLASH-16")
+def value_that_passes_an_unread_tables_lock_is_listed_after_a_delete(f):
+    overwrite_what_passed_a_lock(f, does_another_session_commit=True, statement="DELETE FROM defects")
+
+
+def drop_a_tablets_text_that_the_depot_wrote_again(f, set_up, steps):
+    depot, tablet = f.pair("CREATE TABLE verdicts (id int PRIMARY KEY, safe bool, reason text)", "INSERT INTO verdicts VALUES (1, true, 'none')", *set_up)
+    tablet.run(["UPDATE verdicts SET reason = 'rail cracked'"])
+    f.sync()
+    depot.run([*steps, "ALTER TABLE verdicts DROP reason"])
+    shown = all_that_shows(depot, "verdicts")
+    f.expect("rail cracked" in shown, f"drop-keeps: the depot shows only {shown}")
+
+
+@case("loss", "CLASH-15")
+def drop_keeps_a_tablets_value_whose_group_has_been_dissolved(f):
+    drop_a_tablets_text_that_the_depot_wrote_again(f, ["SELECT siding.set_merge('verdicts', 'together')"],
+                                                   ["UPDATE verdicts SET safe = false", "SELECT siding.set_merge('verdicts', 'latest')"])
+
+
+@case("loss", "CLASH-15")
+def drop_keeps_a_tablets_value_that_an_undo_has_put_back(f):
+    undo = "SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE operation = 'delete'"
+    drop_a_tablets_text_that_the_depot_wrote_again(f, [], ["DELETE FROM verdicts", undo])
+
+
+@case("held", "CLASH-17")
+def rewritten_value_is_not_listed_after_an_update_and_delete_that_saw_it(f):
+    depot, ann = f.pair("CREATE TABLE defects (id int PRIMARY KEY, line text, note text)", "INSERT INTO defects VALUES (1, '4', 'open')")
+    depot.run(["UPDATE defects SET note = 'rail cracked'"])
+    f.sync()
+    apart(f, depot, ann, ["ALTER TABLE defects ALTER note TYPE varchar(99) USING line || note"], ["UPDATE defects SET note = 'ok'", "DELETE FROM defects"])
+    for node in f.nodes:
+        f.expect("rail cracked" not in all_that_shows(node, "defects"), f"seen-is-not-listed: {node.name} shows {all_that_shows(node, 'defects')}")
+
+
+@case("loss", "CELL-1")
+def lost_values_of_a_dropped_column_and_its_namesake_are_both_listed(f):
+    depot, ann = f.pair("CREATE TABLE defects (id int PRIMARY KEY, note text, detail text)", "INSERT INTO defects VALUES (1, 'open', 'none')")
+    bob = f.add("bob", [depot], (1,))
+    f.settle()
+    for tablet, (note, detail) in (ann, ("rail cracked", "drain blocked")), (bob, ("ok", "fine")):
+        tablet.cut()
+        tablet.run([f"UPDATE defects SET note = '{note}', detail = '{detail}'"])
+    depot.run(["ALTER TABLE defects DROP note", "ALTER TABLE defects RENAME detail TO note"])
+    ann.heal()
+    bob.heal()
+    f.sync()
+    for node in f.nodes:
+        shown = all_that_shows(node, "defects")
+        f.expect("rail cracked" in shown and "drain blocked" in shown, f"lost-update-listed: {node.name} shows only {shown}")

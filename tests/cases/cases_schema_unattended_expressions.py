@@ -1,7 +1,7 @@
 """Defaults and checks that a node evaluates by itself."""
 
 
-from rig import answer, case, expected_failure, listed, until
+from rig import answer, case, listed, until
 from steps_collisions import apart, rows_listed
 from steps_photos import go_offline
 from steps_roles import JOBS, as_role, users
@@ -20,7 +20,6 @@ def merge_two_spellings_of_a_name(f, schema):
         f.expect(rows_listed(node) == [("1",)], f"listed: {node.name} has {answer(node, 'TABLE permits')} and lists {listed(node)}")
 
 
-@expected_failure
 @case("promise", "CLASH-5")
 def merged_row_that_breaks_a_citext_check_for_both_writers_is_listed(f):
     merge_two_spellings_of_a_name(f, "extensions")
@@ -48,7 +47,6 @@ def judge_checks_of_three_schemas(f, helpers):
         f.expect("main.loads" not in tables, f"only-broken-rows: {node.name} has 30 + 30 under a limit of 100, and lists {listed(node)}")
 
 
-@expected_failure
 @case("wrong", "CLASH-11")
 def check_is_judged_by_its_own_schemas_function(f):
     judge_checks_of_three_schemas(f, ["most", "most", "most"])
@@ -74,7 +72,6 @@ def fill_in_a_late_row_of_an_applications_schema(f, others_table):
         f.expect(rows == [("1", "20"), ("2", "20"), ("3", "20")] or listed(node), f"as-if-before: {node.name} has {rows}, and lists nothing")
 
 
-@expected_failure
 @case("wrong", "CLASH-14")
 def late_row_gets_its_default_from_its_own_schemas_table(f):
     fill_in_a_late_row_of_an_applications_schema(f, "limits")
@@ -107,7 +104,6 @@ def merge_under_a_lookup_check(f, guards):
 OWN_LIMITS = ["ALTER TABLE limits ENABLE ROW LEVEL SECURITY", "CREATE POLICY own ON limits USING (who = current_user)"]
 
 
-@expected_failure
 @case("wrong", "GRANT-9")
 def merged_row_that_breaks_a_check_is_listed_if_its_lookup_table_has_a_forced_policy(f):
     merge_under_a_lookup_check(f, [*OWN_LIMITS, "ALTER TABLE limits FORCE ROW LEVEL SECURITY"])
@@ -129,7 +125,6 @@ def late_row_and_a_new_default(f, owner_may):
     f.expect(until(lambda: depot.one("SELECT ref FROM jobs") is not None, 15), f"default: the NOT NULL column stays NULL, with {answer(depot, 'SELECT kind FROM siding.conflicts')}")
 
 
-@expected_failure
 @case("wrong", "GRANT-10")
 def late_row_gets_a_default_that_the_tables_owner_may_not_compute(f):
     late_row_and_a_new_default(f, False)
@@ -138,3 +133,30 @@ def late_row_gets_a_default_that_the_tables_owner_may_not_compute(f):
 @case("held")
 def late_row_gets_a_default_that_the_tables_owner_may_compute(f):
     late_row_and_a_new_default(f, True)
+
+
+@case("wrong", "CLASH-14")
+def late_row_gets_its_default_by_the_path_of_its_migration(f):
+    depot, tablet = f.pair("CREATE TABLE limits (mph int)", "INSERT INTO limits VALUES (125)", "CREATE SCHEMA slow", "CREATE TABLE slow.limits (mph int)",
+                           "INSERT INTO slow.limits VALUES (20)", "CREATE TABLE defects (id int PRIMARY KEY)", "INSERT INTO defects VALUES (1)",
+                           "CREATE FUNCTION usual_limit() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT mph FROM limits); END'")
+    migration = ["SET search_path = slow, public", "ALTER TABLE defects ADD mph int DEFAULT usual_limit()", "ALTER SCHEMA slow RENAME TO slower"]
+    apart(f, depot, tablet, migration, ["INSERT INTO defects VALUES (2)"])
+    f.expect(until(lambda: answer(tablet, "SELECT mph FROM defects") == [("20",), ("20",)], 15), f"as-if-before: {answer(tablet, 'TABLE defects')}")
+
+
+@case("wrong", "CLASH-14")
+def late_row_whose_default_reads_a_custom_setting_is_listed(f):
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY)", "INSERT INTO defects VALUES (1)")
+    migration = ["SET app.region = 'north'", "ALTER TABLE defects ADD region text DEFAULT current_setting('app.region', true) || left(random()::text, 0)"]
+    apart(f, depot, tablet, migration, ["INSERT INTO defects VALUES (2)"])
+    f.expect(until(lambda: rows_listed(tablet) == [("2",)], 15), f"as-if-before-or-listed: {answer(tablet, 'TABLE defects')}, and {listed(tablet)}")
+
+
+@case("held", "GRANT-10")
+def late_rows_default_runs_no_users_function_as_its_author(f):
+    """Whoever can change what the function does must not get the superuser's rights."""
+    depot, tablet = f.pair(*JOBS, *users("own"), "ALTER TABLE jobs OWNER TO own", "CREATE TABLE secrets (n int)", "INSERT INTO secrets VALUES (42)",
+                           "CREATE FUNCTION peek() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM secrets); END'", "ALTER FUNCTION peek OWNER TO own")
+    apart(f, depot, tablet, ["ALTER TABLE jobs ADD ref int DEFAULT peek()"], ["INSERT INTO jobs VALUES (1, 1)"])
+    f.expect(until(lambda: rows_listed(depot) == [("1",)], 15) and depot.one("SELECT ref FROM jobs") is None, f"owners-rights: {answer(depot, 'TABLE jobs')}")

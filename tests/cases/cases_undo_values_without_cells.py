@@ -2,7 +2,7 @@
 
 
 import fleet
-from rig import answer, case, connect, expected_failure, listed, skewed, until
+from rig import answer, case, connect, listed, skewed, until
 from steps_collisions import apart, rows_listed
 
 
@@ -36,20 +36,17 @@ REPLACE = ["ALTER TABLE orders ADD copy numeric; UPDATE orders SET copy = total;
 STORED = ["CREATE TABLE orders (id int PRIMARY KEY, qty int, total int DEFAULT 7)", ROWS]
 
 
-@expected_failure
 @case("loss", "CLASH-3")
 def undo_of_a_delete_is_exact_after_drop_expression(f):
     take_back_a_delete_after_a_migration(f, GENERATED, ["ALTER TABLE orders ALTER total DROP EXPRESSION"], ["21"])
 
 
-@expected_failure
 @case("loss", "CLASH-3")
 def undo_of_a_delete_is_exact_after_a_rewrite_of_an_added_column(f):
     schema = ["CREATE TABLE orders (id int PRIMARY KEY, qty int)", ROWS, "ALTER TABLE orders ADD total int DEFAULT 7"]
     take_back_a_delete_after_a_migration(f, schema, MULTIPLY, ["7", "21"])
 
 
-@expected_failure
 @case("loss", "CLASH-3")
 def undo_of_a_delete_is_exact_after_an_added_column_is_replaced(f):
     schema = ["CREATE TABLE orders (id int PRIMARY KEY, qty int)", ROWS, "ALTER TABLE orders ADD total int DEFAULT 7"]
@@ -66,7 +63,6 @@ def undo_of_a_delete_is_refused_after_a_rewrite_of_an_original_column(f):
     take_back_a_delete_after_a_migration(f, STORED, MULTIPLY, ["7", "21"])
 
 
-@expected_failure
 @case("loss", "CLASH-8")
 def undo_of_a_delete_is_refused_after_a_column_is_rewritten_and_replaced(f):
     take_back_a_delete_after_a_migration(f, STORED, MULTIPLY + REPLACE, ["7", "21"])
@@ -88,7 +84,6 @@ def orphan_a_new_child(f, is_generated):
         f.expect(rows_listed(node) == [("1",)], f"listed: {node.name} has the orphan {answer(node, 'TABLE reports')} and lists {listed(node)}")
 
 
-@expected_failure
 @case("promise", "CLASH-12")
 def orphan_of_a_generated_key_that_is_not_valid_is_listed(f):
     orphan_a_new_child(f, is_generated=True)
@@ -113,7 +108,6 @@ def write_under_a_check_that_reads_the_clock(f, column):
         f.expect(not listed(node), f"only-broken-rows: {node.name} lists {listed(node)}")
 
 
-@expected_failure
 @case("wrong", "CLASH-13")
 def sound_row_is_not_listed_days_after_a_check_of_a_generated_date(f):
     write_under_a_check_that_reads_the_clock(f, "seen_on")
@@ -148,7 +142,6 @@ def late_addition_to_a_row_that_was_put_back(f, region):
         f.expect(answer(node, late) == [("update_delete", "1000")], f"same-list: {node.name} lists {answer(node, late)}, but only 1000 is not in the row")
 
 
-@expected_failure
 @case("wrong", "RECORD-1")
 def late_addition_to_an_undeleted_row_is_listed_alike_in_the_scope_that_it_was_moved_to(f):
     late_addition_to_a_row_that_was_put_back(f, 2)
@@ -157,3 +150,60 @@ def late_addition_to_an_undeleted_row_is_listed_alike_in_the_scope_that_it_was_m
 @case("held")
 def late_addition_to_an_undeleted_row_is_listed_alike_in_the_scope_where_it_was_deleted(f):
     late_addition_to_a_row_that_was_put_back(f, 1)
+
+
+@case("loss", "CLASH-3")
+def undo_of_a_delete_is_exact_after_a_generated_column_is_replaced(f):
+    take_back_a_delete_after_a_migration(f, GENERATED, REPLACE, ["21"])
+
+
+@case("held", "CLASH-3")
+def undo_of_a_delete_is_not_refused_for_a_default_that_was_dropped_before(f):
+    depot, _ = f.pair("CREATE TABLE orders (id int PRIMARY KEY, qty int)", ROWS, "ALTER TABLE orders ADD total int DEFAULT 7",
+                      "ALTER TABLE orders DROP total", "ALTER TABLE orders ADD note text")
+    depot.run(["DELETE FROM orders"])
+    state = depot.state("SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE operation = 'delete'")
+    f.expect(depot.one("SELECT count(*) FROM orders") == 3, f"no-needless-refusal: {state}")
+
+
+@case("promise", "CLASH-12")
+def late_orphan_whose_key_is_an_added_columns_default_is_listed(f):
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY)", "CREATE TABLE reports (id int PRIMARY KEY)")
+    tablet.cut()
+    depot.run(["ALTER TABLE reports ADD defect int DEFAULT 7", "ALTER TABLE reports ADD FOREIGN KEY (defect) REFERENCES defects NOT VALID"])
+    tablet.run(["INSERT INTO reports VALUES (1)"])
+    tablet.heal()
+    f.sync()
+    for node in f.nodes:
+        f.expect(rows_listed(node) == [("1",)], f"listed: {node.name} has the orphan {answer(node, 'TABLE reports')} and lists {listed(node)}")
+
+
+@case("wrong", "CELL-2")
+def late_child_with_a_generated_key_is_listed_after_its_parents_keys_are_converted(f):
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY)", "INSERT INTO defects VALUES (6), (7)",
+                           "CREATE TABLE reports (id int PRIMARY KEY, body jsonb, defect int GENERATED ALWAYS AS ((body->>'defect')::int) STORED REFERENCES defects)")
+    apart(f, depot, tablet, ["ALTER TABLE defects ALTER id TYPE bigint USING id + 1"], ["""INSERT INTO reports VALUES (1, '{"defect": 7}')"""])
+    for node in f.nodes:
+        f.expect(rows_listed(node) == [("1",)], f"listed: {node.name} has the child under what was defect 6, and lists {listed(node)}")
+
+
+@case("wrong", "CELL-3")
+def two_tablets_late_additions_to_an_undeleted_row_are_listed_without_what_came_back(f):
+    office = f.add("office")
+    office.run(STOCK)
+    tablets = [f.add(name, [office], (1,)) for name in ("ann", "bob")]
+    f.settle()
+    for tablet in tablets:
+        tablet.rows("UPDATE stock SET qty = qty + 4")
+    f.sync()
+    for tablet in tablets:
+        tablet.cut()
+    office.rows("DELETE FROM stock")
+    office.rows("SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE operation = 'delete'")
+    for tablet in tablets:
+        tablet.rows("UPDATE stock SET qty = qty + 1000")
+        tablet.heal()
+    f.sync()
+    for node in f.nodes:
+        amounts = answer(node, "SELECT row_data->>'qty' FROM siding.conflicts")
+        f.expect(amounts == [("1000",)] * 2, f"counts-once: {node.name} lists {amounts}, and the row has {node.one('SELECT qty FROM stock')}")

@@ -222,26 +222,34 @@ pub(crate) fn is_computed_from(
     position: usize,
     context: &dyn Context,
 ) -> Option<bool> {
-    let mut origins = Origins::new(plan);
+    let (mut origins, mut windows) = (Origins::new(plan), BTreeSet::new());
     plan.walk(&mut |node| match &node.step {
         Step::Aggregate(groups) => origins
             .dead_ends
             .extend(groups.calls.iter().map(|it| it.slot)),
-        Step::Window(window) => origins
-            .dead_ends
-            .extend(window.calls.iter().map(|it| it.slot)),
+        Step::Window(window) => windows.extend(window.calls.iter().map(|it| it.slot)),
         Step::Write(write) if write.first != own.first => origins.look_through(write),
         _ => {}
     });
+    origins.dead_ends.extend(&windows);
     let (mut is_computed, mut is_part_of_row) = (false, false);
     let (_, slots) = origins.trace([value], |part| {
         is_computed |= matches!(part.kind, ExprKind::Call { .. });
         is_part_of_row |= matches!(&part.kind, ExprKind::Field { record, .. } if !matches!(record.kind, ExprKind::Parameter(_)));
     });
-    let mut aliases = slots.clone();
-    aliases.retain(|slot| {
+    let is_alias = |slot: &Slot| {
         origins.is_column(*slot, &own.table, position) && !origins.dead_ends.contains(slot)
+    };
+    // A window can have the row itself in it, whatever the conditions say.
+    let arguments = (windows.intersection(&slots)).filter_map(|it| origins.formulas.get(it));
+    let (_, in_windows) = origins.trace(arguments.flatten().copied(), |part| {
+        is_computed |= matches!(part.kind, ExprKind::Call { .. });
     });
+    if is_computed && in_windows.iter().any(is_alias) {
+        return None;
+    }
+    let mut aliases = slots.clone();
+    aliases.retain(is_alias);
     if !is_computed || aliases.is_empty() {
         return Some(false);
     }

@@ -423,7 +423,9 @@ fn describe_scan(scan: &Scan, printer: &Printer) -> Entry {
             names.dedup();
             return Entry::new("Bitmap Heap Scan").with("Indexes", names.join(", "));
         }
-        Access::Index { ranges, backwards } => (ranges, *backwards),
+        Access::Index {
+            ranges, backwards, ..
+        } => (ranges, *backwards),
     };
     let mut names: Vec<&str> = ranges
         .iter()

@@ -319,6 +319,13 @@ impl Runner {
             lower => match values.get(name) {
                 Some(text) => text,
                 None if self.session.own_settings.borrow().contains(lower) => "",
+                // Whoever wrote a default that is filled in late may have set it.
+                None if self.session.activity.process_id == 0 && name.contains('.') => {
+                    bail!(
+                        OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "only a client's session can tell the setting \"{name}\""
+                    )
+                }
                 None => return Err(unrecognised(name)),
             },
         };

@@ -14,7 +14,8 @@ use std::mem::{replace, take};
 use std::rc::Rc;
 
 use siding_query::{Operand, Prepared, Recipe, SumInRow};
-use siding_tables::Oid;
+use siding_tables::catalog::MergePolicy;
+use siding_tables::{Catalog, Oid};
 
 use self::own_total::{OwnTotal, RETURNED, Source};
 
@@ -31,6 +32,10 @@ struct Call {
     /// What the variables held earlier. An open cursor may have been given that.
     overwritten: Variables,
     returned: Columns,
+    /// For a trigger, its rows as it was given them. Its transition tables have the same.
+    trigger_rows: Variables,
+    /// The OIDs of those tables: of the old rows, and of the new.
+    transition_tables: [Oid; 2],
     /// For a BEFORE trigger of an updated row, one for each of its `sum_or_set` columns.
     own_totals: Vec<OwnTotal>,
     statement: Statement,
@@ -82,8 +87,20 @@ impl Call {
         for (slot, field) in &recipe.parameters {
             columns.extend(variables.get(*slot, *field));
         }
+        columns.extend(self.in_transition_tables(recipe));
         for function in &recipe.functions {
             columns.extend(self.statement.results.get(function).into_iter().flatten());
+        }
+        columns
+    }
+
+    fn in_transition_tables(&self, recipe: &Recipe) -> Columns {
+        let [old, new] = self.transition_tables;
+        let mut columns = Columns::new();
+        for (relation, field) in &recipe.virtual_columns {
+            if let Some(slot) = [new, old].iter().position(|it| it == relation) {
+                columns.extend(self.trigger_rows.get(slot, Some(*field)));
+            }
         }
         columns
     }
@@ -238,18 +255,20 @@ impl Totals {
         variables
     }
 
-    /// Runs the `function` of a trigger on `relation`. Also tells, for each of `sums`, whether the row that it returns adds to that.
+    /// Runs the `function` of a trigger, with these [rows](Self::trigger_rows). Also tells, for each of `sums`, whether the row that it returns adds to that.
     pub fn in_trigger<T>(
         &self,
-        (function, relation): (Oid, Oid),
+        (function, variables): (Oid, Variables),
+        transition_tables: [Oid; 2],
         sums: &[SumInRow],
         run: impl FnOnce() -> T,
     ) -> (T, Vec<Option<bool>>) {
-        let variables = self.trigger_rows(relation);
         let totals = Vec::from_iter(sums.iter().map(|it| OwnTotal::new(it, &variables)));
         let mut returned = Columns::new();
-        let outcome = self.in_call(function, variables, || {
+        let outcome = self.in_call(function, variables.clone(), || {
             self.0.borrow_mut().own_totals = totals;
+            self.0.borrow_mut().trigger_rows = variables;
+            self.0.borrow_mut().transition_tables = transition_tables;
             let outcome = run();
             let call = &mut *self.0.borrow_mut();
             returned.clone_from(&call.returned);
@@ -268,16 +287,27 @@ impl Totals {
     }
 
     /// NEW and OLD of a trigger on `relation` that the running plan fires, in the first two slots.
-    fn trigger_rows(&self, relation: Oid) -> Variables {
+    pub fn trigger_rows(&self, catalog: &Catalog, relation: Oid) -> Variables {
         let (call, mut variables) = (self.0.borrow(), Variables::default());
+        let mut is_planned = false;
         if let Some(plan) = &call.statement.latest_plan {
             let written = plan.total_flows().trigger_rows.iter();
             for written in written.filter(|it| it.relation == relation) {
+                is_planned = true;
                 for (slot, row) in written.rows.iter().enumerate() {
                     for (field, recipe) in row.iter().enumerate() {
                         variables.add(slot, Some(field), call.columns_in(recipe));
                     }
                 }
+            }
+        }
+        // No plan shows the rows that a referential action writes, and those have their totals too.
+        let columns = catalog.table(relation).filter(|_| !is_planned);
+        for (field, column) in columns.iter().flat_map(|it| &it.columns).enumerate() {
+            if column.merge == Some(MergePolicy::SumOrSet) {
+                variables
+                    .0
+                    .extend([0, 1].map(|slot| (slot, Some(field), column.oid)));
             }
         }
         variables

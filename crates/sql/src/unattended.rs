@@ -1,7 +1,12 @@
 //! Running the schema's SQL with no client, for rows that came from other nodes.
 //!
-//! A default may do what its table's owner may. A check must give the same verdict on every node, so the functions that it calls run
-//! *confined*: they can bind no relation, and no built-in function that looks beyond its arguments and the time.
+//! An expression is to mean what it meant to its author, so names are found by the author's search path. What else it would
+//! take from that session is not guessed: to read a custom setting, or a table of which policies hide rows, is an error, and
+//! the row is listed.
+//!
+//! A default may do what its author may, or if it runs users' code, what its table's owner may. A check must give the same verdict
+//! on every node, so the functions that it calls run *confined*:
+//! they can bind no relation, and no built-in function that looks beyond its arguments and the time.
 //! A judge that is given a snapshot lets them read the tables that sync, too, as far as the checked table's owner may.
 //!
 //! Both must end, so they have a [`StepLimit`]. A row for which a check needs more steps, or more than
@@ -18,13 +23,14 @@ use siding_net::Effort;
 use siding_query::{MemoryPool, Relation};
 use siding_store::{Dependency, NodeId, ScopeId, Seq, Snapshot, WriterId};
 use siding_tables::catalog::is_users;
-use siding_tables::{Interpreter, Interrupt, Judge, Oid};
+use siding_tables::{Interpreter, Interrupt, Judge, Oid, Origin};
 use siding_values::{
-    Error, Expr, Function, Result, Settings, SqlState, Value, Volatility, builtins, cell, error,
-    timestamp_now,
+    Error, Expr, ExprKind, Function, Result, Settings, SqlState, Value, Volatility, builtins, cell,
+    error, timestamp_now,
 };
 
 use crate::activity::Activity;
+use crate::roles::Authority;
 use crate::runner::Runner;
 use crate::settings::Values;
 use crate::state::SessionState;
@@ -150,7 +156,7 @@ impl Interpreter for Unattended {
 
     fn default_value(
         &self,
-        table: u32,
+        origin: Origin,
         default: &Expr,
         settings: &Settings,
         interrupt: &Arc<Interrupt>,
@@ -158,12 +164,22 @@ impl Interpreter for Unattended {
         let session = self.session(false, settings.clone())?;
         let mut runner = Runner::begin(&session, timestamp_now());
         let catalog_version = runner.catalog().version();
-        let digest = || digest((catalog_version, None), default, &[], None);
+        let path = runner.take_path_of(origin, None)?;
+        let digest = || digest((catalog_version, &path), default, &[], None);
         if !self.endless.is_empty() && self.endless.has(&digest()) {
             return Err(out_of_steps());
         }
         runner.step_limit = Some(StepLimit::new(DEFAULT_STEPS, interrupt));
-        let outcome = runner.as_owner(runner.rights().owner(table), || default.eval(&[], &runner));
+        let rights = runner.rights();
+        let author = origin.author.map(|it| it.role);
+        // Others can change what users' code does, and must not get the author's rights by that.
+        let role = author
+            .filter(|it| rights.name(*it).is_some() && !default.any(&mut may_run_users_code))
+            .unwrap_or_else(|| rights.owner(origin.table));
+        if author != Some(role) {
+            runner.refuse_to_hide_rows()?;
+        }
+        let outcome = runner.as_owner(role, || default.eval(&[], &runner));
         // A function may have turned the node's stopping into an error of its own.
         interrupt.check()?;
         if runner.is_out_of_steps() {
@@ -206,7 +222,7 @@ struct ConfinedSession {
 impl Judge for ConfinedSession {
     fn evaluate(
         &self,
-        condition: (Oid, &Expr),
+        condition: (Origin, &Expr),
         row: &[Value],
         now: i64,
         (settings, lacked_citext): (Option<&Settings>, bool),
@@ -219,7 +235,7 @@ impl Judge for ConfinedSession {
         let runner = Runner::begin(&self.session, now);
         let hidden = match lacked_citext {
             true => runner.schema_of_citext(),
-            false => runner.citext_off_database_path(),
+            false => runner.citext_unknown_to(condition.0.author),
         };
         drop(runner);
         let with_case =
@@ -236,18 +252,12 @@ impl ConfinedSession {
     fn evaluate_without(
         &self,
         hidden: Option<&str>,
-        (table, condition): (Oid, &Expr),
+        (origin, condition): (Origin, &Expr),
         row: &[Value],
         (now, settings): (i64, Option<&Settings>),
     ) -> Result<Value> {
         let mut runner = Runner::begin(&self.session, now);
-        if let Some(hidden) = hidden {
-            runner.change_values(true, |values| {
-                let others = values.search_path.iter().filter(|it| *it != hidden);
-                values.search_path = others.cloned().collect();
-                Ok(())
-            })?;
-        }
+        let path = runner.take_path_of(origin, hidden)?;
         if let Some(settings) = settings {
             runner.change_values(true, |values| {
                 values.formats = Rc::new(settings.clone());
@@ -256,7 +266,7 @@ impl ConfinedSession {
         }
         let inputs = Vec::from_iter(condition.columns().into_iter().map(|at| &row[at]));
         let catalog_version = runner.catalog().version();
-        let digest = |now| digest((catalog_version, hidden), condition, &inputs, now);
+        let digest = |now| digest((catalog_version, &path), condition, &inputs, now);
         if !self.endless.is_empty()
             && (self.endless.has(&digest(None)) || self.endless.has(&digest(Some(now))))
         {
@@ -268,14 +278,19 @@ impl ConfinedSession {
         runner.step_limit = Some(StepLimit::new(steps, &self.interrupt));
         if let Some(rows) = &self.rows {
             runner.transaction.read_as_of(rows);
+            runner.refuse_to_hide_rows()?;
         }
+        let owner = self
+            .rows
+            .as_ref()
+            .map(|_| runner.rights().owner(origin.table));
         runner.confinement = Some(Confinement {
-            may_read_tables: self.rows.is_some(),
+            reader: owner,
             ..Confinement::default()
         });
         let evaluate = || condition.eval(row, &runner);
-        let outcome = match self.rows {
-            Some(_) => runner.as_owner(runner.rights().owner(table), evaluate),
+        let outcome = match owner {
+            Some(owner) => runner.as_owner(owner, evaluate),
             None => evaluate(),
         };
         self.session.notices.take();
@@ -295,15 +310,59 @@ impl ConfinedSession {
     }
 }
 
+impl Runner {
+    /// Has this transaction search the author's path first, and gives the whole path. The schema `hidden` is left off it.
+    fn take_path_of(&self, origin: Origin, hidden: Option<&str>) -> Result<Rc<[String]>> {
+        let (catalog, usual) = (self.catalog(), Rc::clone(&self.values().search_path));
+        let name_of = |oid: &Oid| Some(&catalog.schemas().find(|it| it.oid == *oid)?.name);
+        let authors = origin.author.iter().flat_map(|it| &it.path);
+        // Clients that use a table off the database's path will have a path of their own. An earlier release or a dump
+        // leaves no more than that to go by.
+        let mut database = Values::new(("", 0), false);
+        database.use_database_path(&catalog);
+        let tables = (catalog.table(origin.table))
+            .and_then(|it| name_of(&it.schema))
+            .filter(|it| !database.search_path.contains(it));
+        let mut path = Vec::new();
+        for schema in authors.filter_map(name_of).chain(tables).chain(&*usual) {
+            if Some(schema.as_str()) != hidden && !path.contains(schema) {
+                path.push(schema.clone());
+            }
+        }
+        let path: Rc<[String]> = path.into();
+        if path != usual {
+            self.change_values(true, |values| {
+                values.search_path = Rc::clone(&path);
+                Ok(())
+            })?;
+        }
+        Ok(path)
+    }
+
+    /// Has this transaction fail where policies would leave rows out. They may not be the ones that the author saw.
+    fn refuse_to_hide_rows(&self) -> Result<()> {
+        self.change_values(true, |values| {
+            values.wants_all_rows = true;
+            Ok(())
+        })
+    }
+}
+
+/// A cast to a domain runs that domain's checks.
+fn may_run_users_code(node: &Expr) -> bool {
+    node.ty.definition().is_some()
+        || matches!(&node.kind, ExprKind::Call { function, .. } if is_users(function.oid))
+}
+
 /// Names an evaluation by all that its outcome depends on. `now` is `None` if that is not the time.
 fn digest(
-    (catalog_version, hidden_schema): (u64, Option<&str>),
+    (catalog_version, path): (u64, &[String]),
     condition: &Expr,
     inputs: &[&Value],
     now: Option<i64>,
 ) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new();
-    hasher.update(format!("{catalog_version} {hidden_schema:?} {now:?} {condition:?}").as_bytes());
+    hasher.update(format!("{catalog_version} {path:?} {now:?} {condition:?}").as_bytes());
     for value in inputs {
         hasher.update(blake3::hash(&cell::to_vec(value)).as_bytes());
     }
@@ -315,7 +374,8 @@ fn digest(
 /// Its state is kept apart from the errors, which a function can catch.
 #[derive(Default)]
 pub struct Confinement {
-    may_read_tables: bool,
+    /// If it may read tables, the role as which it does.
+    reader: Option<Oid>,
     has_strayed: Cell<bool>,
     has_read_clock: Cell<bool>,
 }
@@ -323,6 +383,12 @@ pub struct Confinement {
 impl Confinement {
     pub fn note_clock(&self) {
         self.has_read_clock.set(true);
+    }
+
+    /// Whether a policy that is forced on `table` is passed over. It would show the owner other rows than the writers saw, and
+    /// the owner could as well lift it.
+    pub fn lifts_policies(&self, authority: &Authority, table: Oid) -> bool {
+        self.reader == Some(authority.role) && authority.owns(table)
     }
 
     pub fn admit_relation(&self, found: Option<&Relation>, runner: &Runner) -> Result<()> {
@@ -337,7 +403,7 @@ impl Confinement {
             Some(Relation::View(_)) => true,
             Some(Relation::Virtual(_)) | None => false,
         };
-        if self.may_read_tables && is_shared {
+        if self.reader.is_some() && is_shared {
             Ok(())
         } else {
             self.refuse()

@@ -77,6 +77,7 @@ impl Database {
 
     pub fn new(store: Arc<Store>) -> Result<Arc<Self>> {
         crate::derive::unreadable::load(&store.snapshot())?;
+        crate::derive::failures::load(&store.snapshot())?;
         closing::Signs::load(&store.snapshot())?;
         let sequences = Arc::new(Sequences::new(&store));
         let ownership = Arc::new(Ownership::new(&store));

@@ -6,10 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use siding_store::{Dependency, NodeId, ScopeId, Seq, WriterId};
-use siding_values::{Expr, Result, Settings, Value};
+use siding_values::{Author, Expr, Result, Settings, Value};
 
 use crate::interrupt::Interrupt;
 use crate::schema::catalog::Table;
+
+/// Where an expression of the schema comes from, which decides what the names in its functions mean.
+#[derive(Clone, Copy)]
+pub struct Origin<'a> {
+    pub table: crate::Oid,
+    pub author: Option<&'a Author>,
+}
 
 /// See [`Database::start_upkeep`](crate::Database::start_upkeep).
 pub trait Interpreter: Send + Sync {
@@ -27,10 +34,10 @@ pub trait Interpreter: Send + Sync {
     fn backed_up(&self, scope: ScopeId) -> Result<BTreeMap<WriterId, Seq>>;
 
     /// Evaluates a column's default under these settings, for a row from a node that did not know the
-    /// column. It has the rights of the table's owner.
+    /// column. It has the rights of its author or of the table's owner.
     fn default_value(
         &self,
-        table: u32,
+        origin: Origin,
         default: &Expr,
         settings: &Settings,
         interrupt: &Arc<Interrupt>,
@@ -54,11 +61,11 @@ pub trait Interpreter: Send + Sync {
 /// Evaluates conditions alike on every node.
 pub trait Judge {
     /// Fails with 0A000 if a function asks for anything but its arguments, the judge's rows and the time, which is `now`.
-    /// `settings` take the place of the usual ones. If the row's writer `lacked_citext` on its search path, or the database
-    /// does, it is enough that the condition holds without that.
+    /// `settings` take the place of the usual ones. If the row's writer `lacked_citext` on its search path, or both the database
+    /// and the author do, it is enough that the condition holds without that.
     fn evaluate(
         &self,
-        table_and_condition: (crate::Oid, &Expr),
+        origin_and_condition: (Origin, &Expr),
         row: &[Value],
         now: i64,
         settings_and_lacked_citext: (Option<&Settings>, bool),

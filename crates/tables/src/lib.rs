@@ -47,7 +47,7 @@ pub use database::transaction::{
     SetColumns, Showing, Transaction, Undo, Using, unknown_transaction,
 };
 pub use errors::{from_coded, from_members, from_store};
-pub use interpreter::{Interpreter, Judge};
+pub use interpreter::{Interpreter, Judge, Origin};
 pub use interrupt::Interrupt;
 pub use ownership::casualties::Casualty;
 pub use read::last_write::LastWrite;

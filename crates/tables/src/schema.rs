@@ -21,6 +21,7 @@ pub mod rights;
 pub(crate) mod row_version;
 pub(crate) mod scopes;
 pub(crate) mod shares;
+pub(crate) mod sources;
 pub(crate) mod sums;
 pub(crate) mod survival;
 pub(crate) mod type_history;

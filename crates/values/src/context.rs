@@ -62,14 +62,27 @@ impl Default for Settings {
     }
 }
 
+/// Who has written an expression that nodes later evaluate by themselves. It is stored in the schema.
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Author {
+    pub role: u32,
+    /// The schemas on its search path.
+    pub path: Vec<u32>,
+}
+
 /// The surroundings of binding and evaluation.
 pub trait Context {
     fn settings(&self) -> &Settings {
         &DEFAULT_SETTINGS
     }
 
-    /// Whether `citext` is off the session's search path, although it is on the database's.
-    fn has_left_out_citext(&self) -> bool {
+    /// The session, as the author of a definition.
+    fn author(&self) -> Option<Author> {
+        None
+    }
+
+    /// Whether `citext` is off the session's search path, although it is on the database's or on that of a check's `author`.
+    fn has_left_out_citext(&self, _author: Option<&Author>) -> bool {
         false
     }
 

@@ -36,7 +36,9 @@ mod xml;
 pub use array::{Array, Dimension};
 pub use cast::{BuiltinCast, Coercion, builtin_casts, can_coerce, common_type};
 pub use collation::{CollatedText, Collation, CollationRules};
-pub use context::{Context, DateOrder, DateStyle, IntervalStyle, NoSession, Settings, TimeZone};
+pub use context::{
+    Author, Context, DateOrder, DateStyle, IntervalStyle, NoSession, Settings, TimeZone,
+};
 pub use datetime::{
     Interval, TimeTz, may_be_relative_time, parse_time_zone, timestamp_from_unix_micros,
     timestamp_now,

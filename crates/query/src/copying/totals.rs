@@ -3,7 +3,7 @@
 //! `SET qty = on_hand(id) - 5` looks like a set, and is meant as a subtraction. No single plan shows that, so the session joins
 //! these flows up as it runs functions and triggers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use siding_tables::Oid;
 use siding_tables::catalog::{Column, MergePolicy};
@@ -34,11 +34,15 @@ pub(crate) fn operand_of(value: &Expr) -> Option<Operand> {
 pub struct Recipe {
     /// The `sum_or_set` columns.
     pub totals: BTreeSet<Oid>,
+    /// Those of them that come through a generated column.
+    generated_from: BTreeSet<Oid>,
     pub parameters: BTreeSet<Operand>,
     /// Those that are inside a `CASE` or a `coalesce`, and so may not be read at all.
     pub in_choices: BTreeSet<Operand>,
     /// For an output that is just one whole parameter.
     pub copied: Option<usize>,
+    /// The columns of relations that are not stored, such as a trigger's transition tables: each relation with the position.
+    pub virtual_columns: BTreeSet<(Oid, usize)>,
     /// The users' functions.
     pub functions: BTreeSet<Oid>,
 }
@@ -59,7 +63,7 @@ pub struct TotalFlows {
     /// Of the arguments in each call of a user's function.
     pub calls: Vec<(Oid, Vec<Recipe>)>,
     pub trigger_rows: Vec<TriggerRows>,
-    /// Of what it assigns to `sum_or_set` columns, by column. The totals that it reads itself are left to the executor.
+    /// Of what it assigns to `sum_or_set` columns, by column. The totals that it reads directly are left to the executor.
     pub assignments: Vec<(Oid, Recipe)>,
 }
 
@@ -69,7 +73,13 @@ impl TotalFlows {
         let mut expressions = Vec::from_iter(&plan.outputs);
         expressions.extend(plan.subqueries.iter().flatten().map(|it| &it.result));
         let mut writes: Vec<&Write> = Vec::new();
+        let mut virtual_columns = BTreeMap::new();
         plan.walk(&mut |node| {
+            if let Step::Virtual(scan) = &node.step {
+                for position in 0..scan.relation.columns.len() {
+                    virtual_columns.insert(scan.first + position, (scan.relation.oid, position));
+                }
+            }
             node.step
                 .for_each_expression(&mut |it| expressions.push(it));
             if let Step::Write(write) = &node.step {
@@ -79,6 +89,7 @@ impl TotalFlows {
         let mut tracer = Tracer {
             bound,
             origins: Origins::new(plan),
+            virtual_columns,
         };
         tracer.origins.dead_ends.clear();
 
@@ -116,7 +127,7 @@ impl TotalFlows {
                     let column = &table.columns[*position];
                     if is_total(column) {
                         let mut recipe = tracer.recipe([value]);
-                        recipe.totals.clear();
+                        recipe.totals.clone_from(&recipe.generated_from);
                         self.assignments.push((column.oid, recipe));
                     }
                 }
@@ -152,6 +163,8 @@ fn is_total(column: &Column) -> bool {
 struct Tracer<'a> {
     bound: &'a Bound,
     origins: Origins<'a>,
+    /// What each slot that a virtual relation fills is, as in [`Recipe::virtual_columns`].
+    virtual_columns: BTreeMap<Slot, (Oid, usize)>,
 }
 
 impl<'a> Tracer<'a> {
@@ -174,7 +187,7 @@ impl<'a> Tracer<'a> {
         // The trace comes to a record right after the field that is taken of it.
         let mut field = None;
         let origins: &Origins<'v> = &self.origins;
-        let (columns, _) = origins.trace(values, |part| {
+        let (columns, slots) = origins.trace(values, |part| {
             if let ExprKind::Parameter(index) = part.kind {
                 recipe.parameters.insert((index, field));
             }
@@ -189,11 +202,18 @@ impl<'a> Tracer<'a> {
         });
         for (column, table) in columns {
             let columns = self.bound.catalog.table(table).map(|it| &it.columns[..]);
-            let mut columns = columns.unwrap_or_default().iter();
-            if columns.any(|it| it.oid == column && is_total(it)) {
-                recipe.totals.insert(column);
-            }
+            let columns = columns.unwrap_or_default();
+            let Some(column) = columns.iter().find(|it| it.oid == column) else {
+                continue;
+            };
+            recipe.totals.extend(is_total(column).then_some(column.oid));
+            let inputs = column.generated.iter().flat_map(|it| it.bound.columns());
+            let totals = inputs.map(|it| &columns[it]).filter(|it| is_total(it));
+            recipe.generated_from.extend(totals.map(|it| it.oid));
         }
+        recipe.totals.extend(&recipe.generated_from);
+        let of_slot = |slot| self.virtual_columns.get(slot).copied();
+        recipe.virtual_columns = slots.iter().filter_map(of_slot).collect();
         recipe
     }
 }

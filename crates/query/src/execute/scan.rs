@@ -82,7 +82,7 @@ impl<'p> TableScan<'p> {
     }
 
     /// Starts on a range that has failed with `error`, if that was only for rows whose keys cannot be
-    /// read, and which the filter would turn down anyway.
+    /// read or computed, and which the filter would turn down anyway.
     #[cold]
     fn pass_unreadable_rows(&mut self, error: Error, frame: &mut [Value], run: &Run) -> Result<()> {
         let backwards = self.is_backwards();
@@ -286,12 +286,22 @@ impl<'p> Operator<'p> for TableScan<'p> {
         }
         run.check_interrupt()?;
         let reader = self.reader.get_or_insert_with(|| {
-            siding_tables::Scan::lazy(&run.shared.snapshot, table, &self.scan.wanted)
+            let mut reader =
+                siding_tables::Scan::lazy(&run.shared.snapshot, table, &self.scan.wanted);
+            reader.is_order_relied_on = matches!(
+                self.scan.access,
+                Access::Index {
+                    sorts_by_expression: true,
+                    ..
+                }
+            );
+            reader
         });
         match &self.scan.access {
-            Access::Index { ranges, backwards }
-                if let [range] = &ranges[..]
-                    && range.equal.iter().all(KeyValues::is_single) =>
+            Access::Index {
+                ranges, backwards, ..
+            } if let [range] = &ranges[..]
+                && range.equal.iter().all(KeyValues::is_single) =>
             {
                 self.is_reading = self.set_only(range, frame, run)?;
                 if let Some(reader) = self.reader.as_mut().filter(|_| self.is_reading)
@@ -323,7 +333,9 @@ impl<'p> Operator<'p> for TableScan<'p> {
                     .filter_map(as_row_id)
                     .map(Part::Row),
             ),
-            Access::Index { ranges, backwards } => {
+            Access::Index {
+                ranges, backwards, ..
+            } => {
                 ranges
                     .iter()
                     .try_for_each(|range| self.add_ranges(range, frame, run))?;

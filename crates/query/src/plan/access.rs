@@ -15,6 +15,8 @@ pub enum Access {
     Index {
         ranges: Vec<IndexRange>,
         backwards: bool,
+        /// Whether the query may rely on the order of an expression in that index.
+        sorts_by_expression: bool,
     },
     /// At least the rows that meet the conditions which the search was made from, in the order of their ids.
     Search(Search),

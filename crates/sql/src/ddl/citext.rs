@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use siding_syntax::ast::{Expr, TypeName};
 use siding_syntax::visit::{Visitor, walk_expression};
-use siding_values::Result;
+use siding_values::{Author, Result};
 
 use super::literals::Tree;
 use crate::runner::Runner;
@@ -57,9 +57,13 @@ impl Runner {
         Some(schema.name.clone())
     }
 
-    /// The same, unless that is on the search path with which the database's sessions start.
-    pub(crate) fn citext_off_database_path(&self) -> Option<String> {
+    /// The same, unless that is on the search path of `author`, or on the one with which the database's sessions start.
+    pub(crate) fn citext_unknown_to(&self, author: Option<&Author>) -> Option<String> {
         let schema = self.schema_of_citext()?;
+        let oid = self.catalog().schema_named(&schema)?.oid;
+        if author.is_some_and(|it| it.path.contains(&oid)) {
+            return None;
+        }
         let mut values = Values::new(("", 0), false);
         values.use_database_path(&self.catalog());
         (!values.search_path.contains(&schema)).then_some(schema)

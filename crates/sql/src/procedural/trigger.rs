@@ -18,6 +18,7 @@ use crate::ddl::CitextMode;
 use crate::names::SIDING_SCHEMA;
 use crate::runner::{Effect, Runner};
 use crate::statement::{Inputs, PlanCache};
+use crate::totals::Variables;
 
 /// What a trigger function is given, in the order of its slots.
 pub const VARIABLES: [&str; 12] = [
@@ -74,6 +75,8 @@ pub struct Postponed {
     trigger: Arc<Trigger>,
     row_type: Type,
     rows: [Value; 2],
+    /// The totals that those are made of, which only their statement knew.
+    totals: Variables,
     operation: &'static str,
     pub has_fired: Cell<bool>,
 }
@@ -228,13 +231,16 @@ impl Runner {
         let is_tested = trigger.timing == Timing::After && trigger.for_each_row;
         if !is_tested && !self.condition_holds(trigger, row_type, &rows)? {
             return Ok(firing.new.or(firing.old).map(<[Value]>::to_vec));
-        } else if self.is_deferred(trigger) {
+        }
+        let totals = (self.session.totals).trigger_rows(&self.catalog(), trigger.table);
+        if self.is_deferred(trigger) {
             self.check_unconfined("fire deferred trigger")?;
             let (trigger, row_type) = (Arc::clone(trigger), row_type.clone());
             let postponed = Rc::new(Postponed {
                 trigger,
                 row_type,
                 rows,
+                totals,
                 operation,
                 has_fired: Cell::new(false),
             });
@@ -245,7 +251,7 @@ impl Runner {
         let result = self.run_trigger(
             trigger,
             row_type,
-            rows,
+            (rows, totals),
             operation,
             (transition_tables(firing), firing.sums),
         )?;
@@ -280,6 +286,7 @@ impl Runner {
                     trigger,
                     row_type,
                     rows,
+                    totals,
                     operation,
                     ..
                 } = &*postponed;
@@ -289,7 +296,7 @@ impl Runner {
                     self.run_trigger(
                         trigger,
                         row_type,
-                        rows.clone(),
+                        (rows.clone(), totals.clone()),
                         operation,
                         (Vec::new(), &[]),
                     )?;
@@ -302,7 +309,7 @@ impl Runner {
         &self,
         trigger: &Trigger,
         row_type: &Type,
-        rows: [Value; 2],
+        (rows, in_rows): ([Value; 2], Variables),
         operation: &str,
         (tables, sums): (Vec<TransitionTable>, &[SumInRow]),
     ) -> Result<Value> {
@@ -368,7 +375,8 @@ impl Runner {
         let totals = &self.session.totals;
         let given = traced_rows[0].clone();
         let run = || {
-            let (result, verdicts) = totals.in_trigger((function.oid, trigger.table), sums, run);
+            let (result, verdicts) =
+                totals.in_trigger((function.oid, in_rows), TRANSITION_TABLES, sums, run);
             note_verdicts(sums, verdicts, [&given, result.as_ref().unwrap_or(&given)]);
             result
         };

@@ -178,7 +178,8 @@ impl Runner {
     /// See [`siding_query::Host::policies`].
     pub fn policies_for(&self, table: Oid, through: Option<Oid>) -> Option<Vec<Arc<Policy>>> {
         let authority = self.authority_through(through);
-        if !authority.is_subject_to_policies(table) {
+        let is_lifted = || (self.confinement.iter()).any(|it| it.lifts_policies(&authority, table));
+        if !authority.is_subject_to_policies(table) || is_lifted() {
             return None;
         }
         let catalog = self.catalog();

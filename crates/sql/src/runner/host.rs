@@ -8,7 +8,7 @@ use siding_syntax::ast;
 use siding_tables::catalog::Policy;
 use siding_tables::{Oid, Snapshot, Transaction};
 use siding_values::{
-    Call, Context, EnumLabel, Function, Result, Settings, SqlState, Type, Value, error,
+    Author, Call, Context, EnumLabel, Function, Result, Settings, SqlState, Type, Value, error,
 };
 
 use super::Runner;
@@ -20,8 +20,15 @@ impl Context for Runner {
         &self.formats[self.format_in_force.get()]
     }
 
-    fn has_left_out_citext(&self) -> bool {
-        self.is_citext_off_path() && self.citext_off_database_path().is_none()
+    fn author(&self) -> Option<Author> {
+        Some(Author {
+            role: self.authority().role,
+            path: self.explicit_search_path(),
+        })
+    }
+
+    fn has_left_out_citext(&self, author: Option<&Author>) -> bool {
+        self.is_citext_off_path() && self.citext_unknown_to(author).is_none()
     }
 
     fn transaction_time(&self) -> i64 {

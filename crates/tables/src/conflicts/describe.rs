@@ -22,10 +22,11 @@ use super::{Conflict, undone};
 use crate::derive::flaws::{self, Flaw, Loss};
 use crate::errors::{from_members, from_store, vanished};
 use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::{Catalog, Column, Oid, Table};
+use crate::schema::catalog::{Catalog, Column, Oid};
 use crate::schema::choices::Choice;
 use crate::schema::late_defaults::FILLED_AT;
 use crate::schema::layout::{LazyRow, RowBuffers};
+use crate::schema::sources::source_cells;
 use crate::schema::{sums, survival};
 use crate::time::timestamp;
 
@@ -164,7 +165,7 @@ impl<'a> Describer<'a> {
             kind,
             &Subject::visible(table.key(row), document),
             Some(name.clone()).filter(|it| !it.is_empty()),
-            &cells(table, columns),
+            &source_cells(&table.columns, columns),
         )
     }
 
@@ -211,6 +212,10 @@ impl<'a> Describer<'a> {
                     let name = format!("{}_{}_generated", table.name, column.name);
                     ("check", name, inputs.collect())
                 }
+                Flaw::Index(place) => {
+                    let inputs = table.layout.indexes[place].inputs.clone();
+                    ("check", table.indexes[place].name.clone(), inputs)
+                }
                 Flaw::Overflow(position) => {
                     let name = format!("{}_{}_overflow", table.name, table.columns[position].name);
                     ("check", name, vec![position])
@@ -230,7 +235,8 @@ impl<'a> Describer<'a> {
                     continue;
                 }
             };
-            self.add(kind, &subject, Some(name), &cells(table, &columns))?;
+            let cells = source_cells(&table.columns, &columns);
+            self.add(kind, &subject, Some(name), &cells)?;
         }
         // Each late cell, with the bytes that stand in for it if the row lacks it.
         let mut late = Vec::new();
@@ -255,6 +261,7 @@ impl<'a> Describer<'a> {
                 Flaw::Null(_)
                 | Flaw::Check(_)
                 | Flaw::Generation(_)
+                | Flaw::Index(_)
                 | Flaw::Overflow(_)
                 | Flaw::Unsent => {}
             }
@@ -262,7 +269,7 @@ impl<'a> Describer<'a> {
         if late.is_empty() && !is_disputed {
             return Ok(());
         }
-        // Of two cells of one column, the later write is shown.
+        // Of two cells of one column, the later write gets its name.
         late.sort_by_key(|(cell, _)| subject.document.cell(*cell).map(|it| it.version));
         let owned = |(cell, missing): &(ColumnId, Option<&[u8]>)| (*cell, missing.map(Vec::from));
         // These are nobody's writes. So any late cell is shown over them, and they give the entry no author.
@@ -339,7 +346,7 @@ impl<'a> Describer<'a> {
             let is_sign = [ColumnId::YIELDED, ColumnId::SUCCESSOR].contains(&cell.column);
             !is_sign && has_value && is_shown(cell)
         });
-        // Of two cells with one name, the later write is shown.
+        // Of two cells with one name, the later write keeps it.
         let mut shown = Vec::from_iter(shown);
         shown.sort_by_key(|cell| cell.version);
         let shown = Shown::Cells(shown.iter().map(|cell| cell.column).collect());
@@ -483,7 +490,7 @@ impl<'a> Describer<'a> {
             }
             Shown::Cells(columns) => {
                 for cell in columns.iter().filter_map(|it| document.cell(*it)) {
-                    let bytes = self.without_restored(key, cell)?;
+                    let bytes = self.without_restored((key, document), cell)?;
                     listed.push((cell.column, self.value(key, cell.column, &bytes)));
                 }
                 if document.has_unseen_delete() {
@@ -494,7 +501,11 @@ impl<'a> Describer<'a> {
                 }
             }
         }
-        data.extend(self.with_distinct_names(key.table.0, listed));
+        // Neither of two late writes of a column has seen the other, so each must be shown.
+        let is_write = |cell: ColumnId| {
+            (document.cell(cell)).is_some_and(|it| !it.erased && it.version.time != FILLED_AT)
+        };
+        data.extend(self.with_each_write(key.table.0, listed, is_write));
         let fields = data.iter();
         Ok(Json::object(
             fields.map(|(name, value)| (name.as_str(), value.clone())),
@@ -502,9 +513,14 @@ impl<'a> Describer<'a> {
     }
 
     /// A deleted row's cell, less the additions that an undo has brought back if it is a tally.
-    fn without_restored<'c>(&self, key: RowKey, late: &'c Cell) -> Result<Cow<'c, [u8]>> {
-        if self.sum_with_tallies(key.table.0, late.column).is_some()
-            && let Some(restored) = undone::restored_of(&self.snapshot.stored, key, late)?
+    fn without_restored<'c>(
+        &self,
+        (key, row): (RowKey, &Document),
+        late: &'c Cell,
+    ) -> Result<Cow<'c, [u8]>> {
+        if row.is_deleted()
+            && self.sum_with_tallies(key.table.0, late.column).is_some()
+            && let Some(restored) = undone::restored_of(&self.snapshot.stored, (key, row), late)?
             && let Some(total) = sums::finite(&sums::amount_of(&late.value))
         {
             return Ok(cell::to_vec(&total.subtract(&restored)?.into()).into());
@@ -519,6 +535,16 @@ impl<'a> Describer<'a> {
         table: Oid,
         values: Vec<(ColumnId, (String, Json))>,
     ) -> Vec<(String, Json)> {
+        self.with_each_write(table, values, |_| false)
+    }
+
+    /// The same, where a cell that `is_write` picks is not hidden by a later one of its own column either.
+    fn with_each_write(
+        &self,
+        table: Oid,
+        values: Vec<(ColumnId, (String, Json))>,
+        is_write: impl Fn(ColumnId) -> bool,
+    ) -> Vec<(String, Json)> {
         let mut names = HashSet::from_iter(values.iter().map(|(_, (name, _))| name.clone()));
         if names.len() == values.len() {
             let added = self.added(table, values.iter().map(|(cell, _)| *cell));
@@ -532,7 +558,8 @@ impl<'a> Describer<'a> {
         let (mut fields, mut columns) = (Vec::<(String, Json)>::new(), HashSet::default());
         for (cell, mut field) in values.into_iter().rev() {
             let column = self.column_ever(table, cell).map(|it| it.oid);
-            if column.is_some_and(|it| !columns.insert(it)) || fields.contains(&field) {
+            let has_later_value = column.is_some_and(|it| !columns.insert(it));
+            if has_later_value && !is_write(cell) || fields.contains(&field) {
                 continue;
             }
             if fields.iter().any(|(name, _)| *name == field.0) {
@@ -759,13 +786,6 @@ fn outline_fields(length: u32, hash: [u8; 32]) -> Vec<(&'static str, Json)> {
         ("bytes", to_json(&length.into(), &Type::INT8)),
         ("blake3", Json::String(hash.as_str().into())),
     ]
-}
-
-fn cells(table: &Table, columns: &[usize]) -> Vec<ColumnId> {
-    columns
-        .iter()
-        .flat_map(|position| table.columns[*position].value_cells())
-        .collect()
 }
 
 /// A `json` with a repeated key is given as a string, since `jsonb` would have only one of its values.

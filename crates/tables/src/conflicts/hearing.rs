@@ -9,7 +9,7 @@ use siding_store::{Document, RowKey, TableId};
 use siding_values::{Error, Result, SqlState, Value};
 
 use crate::errors::from_store;
-use crate::interpreter::Judge;
+use crate::interpreter::{Judge, Origin};
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::Table;
 use crate::schema::checks::RowCheck;
@@ -60,13 +60,17 @@ impl<'a> Hearing<'a> {
             return Ok(false);
         };
         let lacked_citext = check.was_met_without_citext(document);
+        let origin = Origin {
+            table: check.table,
+            author: check.author.as_ref(),
+        };
         let hear = |judge: &OnceCell<Result<Box<dyn Judge>>>, rows, on_error: &dyn Fn(&Error)| {
             let judge = judge.get_or_init(|| interpreter.judge(&reader.interrupt, rows));
             let judge = judge.as_ref().map_err(Clone::clone)?;
             let is_broken =
                 check.has_broken(&check.calling_parts, document, |part, now, settings| {
                     judge
-                        .evaluate((check.table, part), row, now, (settings, lacked_citext))
+                        .evaluate((origin, part), row, now, (settings, lacked_citext))
                         .inspect_err(on_error)
                 });
             reader.interrupt.check().map(|()| is_broken)

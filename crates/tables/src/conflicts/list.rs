@@ -105,6 +105,13 @@ impl Snapshot {
             let conflict = conflict?;
             tables.extend(conflict.table.filter(|_| KINDS.contains(&conflict.kind)));
         }
+        // A dump has no rows of a materialized view.
+        let catalog = self.catalog();
+        tables.retain(|it| {
+            catalog
+                .table(*it)
+                .is_none_or(|it| it.materialized.is_none())
+        });
         Ok(tables)
     }
 

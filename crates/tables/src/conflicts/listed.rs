@@ -44,6 +44,11 @@ impl Listed {
             Rule::NotNull(column) => table
                 .position_of(column)
                 .is_some_and(|at| table.columns[at].not_null && values[at].is_null()),
+            Rule::Unique(index)
+                if (table.index(index)).is_some_and(|it| it.failure(&values).is_some()) =>
+            {
+                true
+            }
             Rule::Unique(index) => {
                 let mut key = Vec::new();
                 let Some(index) = (table.index(index))

@@ -18,7 +18,7 @@ use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Catalog, Oid};
 use crate::schema::keys::{Link, Membership, Reference};
 use crate::schema::renumbering::{self, Parentage};
-use crate::schema::scopes;
+use crate::schema::{scopes, sources};
 
 /// Where a conflict was when somebody last looked.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -301,10 +301,6 @@ fn must_obey(snapshot: &Snapshot, link: Link, child: RowId) -> Result<bool> {
         .stored
         .document(link.child.key(child))
         .map_err(from_store)?;
-    let mut cells = link
-        .key
-        .columns
-        .iter()
-        .filter_map(|it| document.cell(link.child.columns[*it].storage.cell));
-    Ok(cells.any(|cell| cell.version.time.micros > since))
+    let cells = sources::source_cells(&link.child.columns, &link.key.columns);
+    Ok(sources::last_written_at(&document, &cells) > Some(since))
 }

@@ -20,7 +20,7 @@ use crate::database::moving::forwarding;
 use crate::derive::closing;
 use crate::derive::flaws::{self, Flaw};
 use crate::errors::from_store;
-use crate::interpreter::Interpreter;
+use crate::interpreter::{Interpreter, Origin};
 use crate::read::heirs::Succession;
 use crate::read::locator::{Locator, key_in};
 use crate::read::snapshot::Snapshot;
@@ -69,6 +69,7 @@ impl Upkeep<'_> {
         let document = self.snapshot.stored.document(key).map_err(from_store)?;
         forwarding::end_entries(&self.snapshot.stored, key, &document, draft)?;
         if document.is_deleted() {
+            crate::derive::undone::move_amounts(&self.snapshot.stored, (key, &document), draft)?;
             return crate::conflicts::late_deletes::record(
                 &self.snapshot.stored,
                 key,
@@ -414,5 +415,10 @@ pub(super) fn late_default(
     }
     check_author_of_default(&snapshot.stored, column.oid, &fill.expression)?;
     let interrupt = &snapshot.reader.interrupt;
-    interpreter.default_value(column.table, &fill.expression, &fill.settings, interrupt)
+    let author = snapshot.catalog().author_of(column.oid);
+    let origin = Origin {
+        table: column.table,
+        author: author.as_ref(),
+    };
+    interpreter.default_value(origin, &fill.expression, &fill.settings, interrupt)
 }

@@ -22,6 +22,8 @@ pub(crate) enum Flaw {
     Check(usize),
     /// The expression of the generated column at this position fails.
     Generation(usize),
+    /// An expression of the index at this place fails.
+    Index(usize),
     /// The total of the sum at this position is beyond its type.
     Overflow(usize),
     /// The value of the column at this position, or the default that stands in for it, cannot be
@@ -105,6 +107,7 @@ pub(super) fn watched_columns(table: &Table) -> Vec<bool> {
         || layout.checks.iter().any(|check| check.since.is_some());
     let mut positions = Vec::from_iter(layout.choices.iter().map(|choice| choice.position));
     positions.extend(layout.checks.iter().flat_map(|check| &check.inputs));
+    positions.extend((layout.computed_indexes.iter()).flat_map(|it| &layout.indexes[*it].inputs));
     for generated in columns.iter().filter_map(|it| it.generated.as_ref()) {
         positions.extend(generated.bound.columns());
     }
@@ -172,6 +175,11 @@ pub(crate) fn in_row_except(
         }
         if check.is_broken_by(row.with(&check.inputs), document) {
             flaws.push(Flaw::Check(place));
+        }
+    }
+    for &place in &table.layout.computed_indexes {
+        if !is_skipped(&table.layout.indexes[place].inputs) && row.fails_in_index(place) {
+            flaws.push(Flaw::Index(place));
         }
     }
     for retired in &table.layout.retired {
@@ -269,7 +277,7 @@ fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]>
 }
 
 /// Whether a cell was written after its row's insert. If it is NULL it has then cleared a value, which may live on in a copy.
-fn is_update(document: &Document, cell: &Cell) -> bool {
+pub(crate) fn is_update(document: &Document, cell: &Cell) -> bool {
     let insert = document.cell(ColumnId::LOCATION);
     insert.is_none_or(|it| !is_same_write(write_number(it.version), write_number(cell.version)))
 }
@@ -327,11 +335,18 @@ fn is_superseded(catalog: &Catalog, table: Oid, document: &Document, cell: &Cell
                 .map(|(cell, _)| cell)
         };
         let is_later = |other: &Cell| other.erased && other.version.time > cell.version.time;
+        // A rewrite leaves a value's edit behind, erased, in the cell that it took the value from.
+        let is_its_edit = |edit: &&Cell| {
+            !edit.is_mark()
+                && cells().any(|own| own == edit.column)
+                && is_same_write(write_number(edit.version), write_number(cell.version))
+        };
         column.storage.retyped
             && cells().any(|own| own == cell.column)
             && cells()
                 .filter_map(|other| document.cell(other))
                 .any(is_later)
+            && !document.standing_edits().iter().any(is_its_edit)
     })
 }
 

@@ -155,6 +155,8 @@ impl<'a> Columns<'a> {
         }
         self.column(edit.column)
             .filter(|it| it.storage.retyped || it.has_been_sum())
+            // What a conversion would take from a new value is in no other place.
+            .filter(|it| edit.role() == Some(Role::Repeat) || !it.loses_part(&edit.value))
             .is_some_and(|column| {
                 let values = (column.try_read(&edit.value), column.try_read(bytes));
                 matches!(values, (Ok(ours), Ok(theirs)) if ours.is_identical(&theirs))

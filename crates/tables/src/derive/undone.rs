@@ -8,6 +8,7 @@
 //! and be undone. So has each row whose sum has been changed back, since two depots can have its entry under different scopes.
 //!
 //! One kind is in the deleted row's own scope, since tablets need it too: how much of a late addition has come back with its row.
+//! A depot repeats it in each scope to which a late write then moves the deleted row.
 //!
 //! In a fork two depots have the right, and both can undo. Each writes a column of its own, so a record with two shows that.
 
@@ -99,10 +100,52 @@ fn key_of_amount_in_format_9(row: RowKey, tally: &Cell) -> RowKey {
     RowKey::new(ROWS, name)
 }
 
-/// The amount in that record.
-pub(crate) fn restored_of(stored: &Snapshot, row: RowKey, tally: &Cell) -> Result<Option<Numeric>> {
+/// The copy of that record for a `scope` to which the row has been moved since.
+fn key_of_moved_amount(row: RowKey, tally: &Cell, scope: ScopeId) -> RowKey {
+    let original = key_of_amount(row, tally).to_bytes();
+    RowKey::new(AMOUNTS, RowId::named(&[&original, &scope.0.to_be_bytes()]))
+}
+
+/// Writes the copies that the deleted `row` lacks. Only a node that has the record of its return does.
+pub(crate) fn move_amounts(
+    stored: &Snapshot,
+    (key, row): (RowKey, &Document),
+    draft: &mut WriteSet,
+) -> Result<()> {
+    let Some(home) = row.scope() else {
+        return Ok(());
+    };
+    let mut tallies = row.standing_edits();
+    tallies.retain(|it| it.is_tally() && !it.erased);
+    if tallies.is_empty() || !has(stored, key_of_restored(key))? {
+        return Ok(());
+    }
+    for tally in tallies {
+        let record = (stored.document(key_of_amount(key, tally))).map_err(from_store)?;
+        let copy = key_of_moved_amount(key, tally, home);
+        if let Some(first) = record.columns().min_by_key(|cell| cell.version)
+            && record.scope() != Some(home)
+            && !has(stored, copy)?
+        {
+            let values = [(first.column, &first.value[..])];
+            draft.write_aside(home, |draft| {
+                let written = draft.update(copy, Document::EMPTY, Location::of(home), values);
+                written.map_err(from_store)
+            })?;
+        }
+    }
+    Ok(())
+}
+
+/// The amount in that record, or in its copy.
+pub(crate) fn restored_of(
+    stored: &Snapshot,
+    (row, document): (RowKey, &Document),
+    tally: &Cell,
+) -> Result<Option<Numeric>> {
     for key in [
         key_of_amount(row, tally),
+        key_of_moved_amount(row, tally, document.scope().unwrap_or(tally.scope)),
         key_of_amount_in_format_9(row, tally),
     ] {
         let record = stored.document(key).map_err(from_store)?;

@@ -14,10 +14,10 @@ use super::set_aside::Duplicates;
 use super::snapshot::Snapshot;
 use super::writes::{TableWrites, View, Write};
 use crate::derive::refreshes::Refresh;
-use crate::derive::unreadable;
+use crate::derive::{failures, unreadable};
 use crate::errors::{concurrent, from_store, vanished};
 use crate::schema::catalog::{Oid, Table};
-use crate::schema::keys::{self, KeyDecoder, KeyRange, OID_LEN, Span};
+use crate::schema::keys::{self, Failure, KeyDecoder, KeyRange, OID_LEN, Span};
 use crate::schema::large;
 use crate::schema::layout::Decoder;
 use crate::schema::row_version::RowVersion;
@@ -44,6 +44,9 @@ pub struct Scan {
     index: Option<Box<IndexScan>>,
     source: Source,
     keys_read: u64,
+    is_query: bool,
+    /// Whether its caller takes the rows of a range to be sorted by an expression of the index.
+    pub is_order_relied_on: bool,
 }
 
 /// Which of a table's rows a scan gives.
@@ -95,6 +98,8 @@ impl Scan {
             index: None,
             source: Source::One(None),
             keys_read: 0,
+            is_query: false,
+            is_order_relied_on: false,
         }
     }
 
@@ -109,6 +114,7 @@ impl Scan {
     pub fn lazy(snapshot: &Snapshot, table: &Arc<Table>, columns: &[usize]) -> Self {
         let mut scan = Self::new(snapshot, table, columns);
         scan.decoder.make_lazy();
+        scan.is_query = true;
         scan.raced = table.raced_columns(columns.iter().copied());
         if !snapshot.fits(table) || !snapshot.columns_with_new_labels(table).is_empty() {
             scan.shown = Shown::Unfit;
@@ -194,7 +200,7 @@ impl Scan {
                 &self.table,
                 index,
                 &self.decoder,
-                is_check,
+                (is_check, self.is_query),
             )?)),
         };
         write(&self.table, scan.place, &mut scan.span);
@@ -203,18 +209,28 @@ impl Scan {
         {
             return Err(unreadable.error.clone());
         }
+        if let Some((_, failure)) = scan.failures_in_span(self.is_order_relied_on).next() {
+            return Err(failure.error.clone());
+        }
         self.start_without_unreadable_rows(backwards)
     }
 
     /// After [`Self::start_range`] has failed: the rows that it failed for, if that is because large
-    /// values of their keys cannot be read. They may or may not be in the range.
+    /// values of their keys cannot be read, or their keys cannot be computed. They may or may not be in the range.
     pub fn unreadable_rows(&self) -> Option<Vec<RowId>> {
-        let mut rows = self.index.as_ref()?.unreadable.as_ref()?.rows.clone();
+        let scan = self.index.as_ref()?;
+        let unreadable = scan.unreadable.as_ref();
+        let unreadable = unreadable.filter(|_| scan.needs_unreadable_rows(&self.table));
+        let mut rows = unreadable.map_or(Vec::new(), |it| it.rows.clone());
         if let Some(log) = &self.log {
             // The transaction has entries of its own for these.
             rows.retain(|id| log.lock().get(*id, self.snapshot.tick).is_none());
         }
-        Some(rows)
+        rows.extend(
+            scan.failures_in_span(self.is_order_relied_on)
+                .map(|it| it.0),
+        );
+        (unreadable.is_some() || !rows.is_empty()).then_some(rows)
     }
 
     /// Starts on that range all the same, for a caller that has no use for any of those rows.
@@ -546,6 +562,8 @@ struct Unreadable {
 
 struct IndexScan {
     unreadable: Option<Unreadable>,
+    /// For a query, the rows for which the index fails.
+    failures: Vec<(RowId, Failure)>,
     place: usize,
     is_check: bool,
     /// If the keys have all the wanted columns.
@@ -591,7 +609,7 @@ impl IndexScan {
         table: &Arc<Table>,
         index: Oid,
         decoder: &Decoder,
-        is_check: bool,
+        (is_check, is_query): (bool, bool),
     ) -> Result<Self> {
         let place = table
             .indexes
@@ -608,20 +626,26 @@ impl IndexScan {
             database.review_suspects();
         }
         let is_marked = is_marked || table.is_index_contested(place);
-        let mut unreadable = None;
+        let may_fail = is_query && table.layout.computed_indexes.contains(&place);
+        let (mut unreadable, mut suspects) = (None, Vec::new());
         let stored = if !snapshot.has_stored_rows(table) {
             Entries::None
         } else if !is_marked && stored_table.is_some_and(|it| table.can_use_entries_of(it, place)) {
+            if may_fail {
+                suspects = failures::rows(&snapshot.stored, table.oid)?;
+            }
             let spare = is_check.then(|| snapshot.take_spare(index)).flatten();
             Entries::Stored(
                 spare
                     .unwrap_or_else(|| Box::new(snapshot.stored.entry_reader(index.to_be_bytes()))),
             )
         } else {
-            let built = &snapshot.reader.built;
-            let (entries, failure) = built.get(snapshot, table, place, is_marked)?;
-            unreadable = failure;
-            Entries::Built(entries, 0..0)
+            let built = (snapshot.reader.built).get(snapshot, table, place, is_marked)?;
+            unreadable = built.failure;
+            if may_fail {
+                suspects = built.failing_rows;
+            }
+            Entries::Built(built.entries, 0..0)
         };
         let key_decoder = decoder
             .stored_columns()
@@ -631,6 +655,7 @@ impl IndexScan {
             place,
             is_check,
             unreadable,
+            failures: failures_among(snapshot, table, place, suspects)?,
             key_decoder,
             span,
             backwards: false,
@@ -638,6 +663,13 @@ impl IndexScan {
             waiting,
             own,
         })
+    }
+
+    fn failures_in_span(
+        &self,
+        is_order_relied_on: bool,
+    ) -> impl Iterator<Item = &(RowId, Failure)> {
+        (self.failures.iter()).filter(move |(_, it)| it.bears_on(&self.span, is_order_relied_on))
     }
 
     /// Whether the answer depends on the rows whose keys have a large value that cannot be read.
@@ -723,6 +755,29 @@ impl IndexScan {
     }
 }
 
+/// Those of `rows` that a query sees, and for which the index at `place` fails as the transaction has them.
+fn failures_among(
+    snapshot: &Snapshot,
+    table: &Arc<Table>,
+    place: usize,
+    rows: Vec<RowId>,
+) -> Result<Vec<(RowId, Failure)>> {
+    let mut failures = Vec::new();
+    if rows.is_empty() {
+        return Ok(failures);
+    }
+    let inputs = &table.layout.indexes[place].inputs;
+    let (mut scan, mut values) = (Scan::lazy(snapshot, table, inputs), table.empty_row());
+    scan.decoder = Decoder::new(table, inputs);
+    for row in rows {
+        scan.start_row(row)?;
+        if scan.next(&mut values)?.is_some() {
+            failures.extend(table.indexes[place].failure(&values).map(|it| (row, it)));
+        }
+    }
+    Ok(failures)
+}
+
 type SortedEntries = Vec<Box<[u8]>>;
 
 /// Indexes that the store has no entries for, made in memory from the stored rows. That is an index which this very
@@ -731,12 +786,15 @@ type SortedEntries = Vec<Box<[u8]>>;
 #[derive(Default)]
 pub(crate) struct BuiltIndexes(Mutex<Vec<Built>>);
 
+#[derive(Clone)]
 struct Built {
     signature: u128,
     is_pinned: bool,
     from: siding_store::Snapshot,
     entries: Arc<SortedEntries>,
     failure: Option<Unreadable>,
+    /// Those for which an expression of the index may fail.
+    failing_rows: Vec<RowId>,
 }
 
 impl BuiltIndexes {
@@ -751,7 +809,7 @@ impl BuiltIndexes {
         table: &Arc<Table>,
         place: usize,
         is_marked: bool,
-    ) -> Result<(Arc<SortedEntries>, Option<Unreadable>)> {
+    ) -> Result<Built> {
         let (stored, signature) = (&snapshot.stored, table.layout.indexes[place].signature);
         let mut all = self.0.lock();
         // If no other session can have written the table since the entries were built, only merges count.
@@ -769,7 +827,7 @@ impl BuiltIndexes {
             |built: &Built| built.signature == signature && built.is_pinned == snapshot.is_pinned;
         all.retain(|built| !is_wanted(built) || is_current(built));
         if let Some(built) = all.iter().find(|built| is_wanted(built)) {
-            return Ok((Arc::clone(&built.entries), built.failure.clone()));
+            return Ok(built.clone());
         }
 
         let mut decoder = Decoder::new(table, &table.layout.indexes[place].inputs);
@@ -779,7 +837,7 @@ impl BuiltIndexes {
             Vec::new(),
         );
         let mut entries = SortedEntries::new();
-        let mut failure = None;
+        let (mut failure, mut failing_rows) = (None, Vec::new());
         while let Some((id, record)) = rows.advance().map_err(from_store)? {
             snapshot.reader.interrupt.check()?;
             match decoder.decode(id, &record, &mut row) {
@@ -793,20 +851,24 @@ impl BuiltIndexes {
                 }
                 decoded => decoded?,
             }
-            table.indexes[place].for_each_key(&row, &mut key, |key| {
+            let is_sound = table.indexes[place].for_each_key(&row, &mut key, |key| {
                 keys::push_row_id(key, id);
                 entries.push(key[..].into());
             });
+            if !is_sound && !table.indexes[place].is_exclusion() {
+                failing_rows.push(id);
+            }
         }
         entries.sort_unstable();
-        let entries = Arc::new(entries);
-        all.push(Built {
+        let built = Built {
             signature,
             is_pinned: snapshot.is_pinned,
             from: stored.clone(),
-            entries: Arc::clone(&entries),
-            failure: failure.clone(),
-        });
-        Ok((entries, failure))
+            entries: Arc::new(entries),
+            failure,
+            failing_rows,
+        };
+        all.push(built.clone());
+        Ok(built)
     }
 }

@@ -10,19 +10,19 @@
 
 use siding_store::{ColumnId, Document};
 use siding_values::{
-    Body, Context, Expr, ExprKind, NoSession, Result, Settings, SqlState, Value, Volatility,
+    Author, Body, Context, Expr, ExprKind, NoSession, Result, Settings, SqlState, Value, Volatility,
 };
 
 use super::catalog::stored::to_bytes;
 use super::catalog::{Catalog, Column, Relation, identity};
-use super::layout::{self};
+use super::{layout, sources};
 use crate::time::timestamp;
 
 /// A statement's `now()` is earlier than its commit, and its `current_date` is in its own time zone. So a part that
 /// reads the clock is broken only if it is also broken this long before and after the write.
 const DAY_MICROS: u64 = 86_400_000_000;
 
-/// Follows the settings in a row's cell, if its writer compared `citext` as `text` and the database's sessions do not.
+/// Follows the settings in a row's cell, if its writer compared `citext` as `text` and the check's author or the database's sessions do not.
 const WITHOUT_CITEXT: u8 = 1;
 
 /// A condition that merged rows are held to.
@@ -36,6 +36,7 @@ pub(crate) struct RowCheck {
     /// The other parts, which call users' functions.
     pub calling_parts: Vec<Expr>,
     pub inputs: Vec<usize>,
+    /// Those that the inputs are [made of](sources::source_cells).
     pub cells: Vec<ColumnId>,
     /// Whether an input is made of other cells than its own, as a sum or a generated column is.
     pub has_composed_input: bool,
@@ -45,6 +46,8 @@ pub(crate) struct RowCheck {
     pub created_at: Option<u64>,
     /// Those of the session that wrote it, if they are unusual and can matter.
     pub settings: Option<Settings>,
+    /// Who wrote it, if it calls users' functions and that was recorded.
+    pub author: Option<Author>,
     /// The cell in which a row can have its writer's settings, if settings can matter.
     pub settings_cell: Option<ColumnId>,
 }
@@ -52,11 +55,8 @@ pub(crate) struct RowCheck {
 impl RowCheck {
     pub fn new(kind: &'static str, name: &str, condition: Expr, columns: &[Column]) -> Self {
         let inputs = condition.columns();
-        let cells: Vec<_> = inputs
-            .iter()
-            .map(|position| columns[*position].storage.cell)
-            .collect();
-        let content = ("settings", Vec::from_iter(cells.iter().map(|cell| cell.0)));
+        let own_cells = inputs.iter().map(|it| columns[*it].storage.cell.0);
+        let content = ("settings", Vec::from_iter(own_cells));
         let (start, end) = (identity::WITNESS_CELLS.start, identity::WITNESS_CELLS.end);
         let settings_cell = (!layout::depends_on_row_alone(&condition))
             .then(|| ColumnId(identity::hash_within(&content, start, end)));
@@ -74,11 +74,12 @@ impl RowCheck {
             has_composed_input: inputs
                 .iter()
                 .any(|it| columns[*it].has_been_sum() || columns[*it].generated.is_some()),
+            cells: sources::source_cells(columns, &inputs),
             inputs,
-            cells,
             since: None,
             created_at: None,
             settings: None,
+            author: None,
             settings_cell,
         }
     }
@@ -90,7 +91,7 @@ impl RowCheck {
         context: &dyn Context,
     ) -> Option<(ColumnId, Vec<u8>)> {
         let (cell, settings) = (self.settings_cell?, context.settings());
-        if !self.calling_parts.is_empty() && context.has_left_out_citext() {
+        if !self.calling_parts.is_empty() && context.has_left_out_citext(self.author.as_ref()) {
             return Some((cell, to_bytes(&(settings, WITHOUT_CITEXT))));
         }
         if settings == NoSession.settings() || self.settings.as_ref() == Some(settings) {
@@ -189,10 +190,8 @@ impl RowCheck {
 
     fn moments(&self, document: &Document) -> [i64; 3] {
         let moments = self.created_at.map_or([0, 0, u64::MAX], |created_at| {
-            let writes = self.cells.iter().filter_map(|cell| document.cell(*cell));
-            let last = writes
-                .map(|cell| cell.version.time.micros)
-                .fold(created_at, u64::max);
+            let written_at = sources::last_written_at(document, &self.cells);
+            let last = written_at.unwrap_or(0).max(created_at);
             [
                 last,
                 last.saturating_sub(DAY_MICROS),
@@ -220,7 +219,7 @@ fn has_word(text: &str, word: &str) -> bool {
     })
 }
 
-fn calls_users_function(node: &Expr) -> bool {
+pub(crate) fn calls_users_function(node: &Expr) -> bool {
     matches!(&node.kind, ExprKind::Call { function, .. } if identity::is_users(function.oid))
 }
 

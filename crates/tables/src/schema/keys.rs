@@ -1,5 +1,5 @@
 //! The keys of the entries that are derived from rows, which have no values. `derive/sample.rs`, `derive/closing.rs`,
-//! `derive/refreshes.rs`, `renumbering.rs`, `derive/unreadable.rs` and `derive/lost_updates/index.rs` have more kinds.
+//! `derive/refreshes.rs`, `renumbering.rs`, `derive/unreadable.rs`, `derive/failures.rs` and `derive/lost_updates/index.rs` have more kinds.
 //!
 //! ```text
 //! in an index:   | index's OID: 4 | each part, in its order | row id: 16 |
@@ -15,7 +15,7 @@ use std::sync::Arc;
 use siding_store::{RowId, RowKey};
 use siding_values::key::{self, Order};
 use siding_values::terms::TermClass;
-use siding_values::{Category, Coercion, NoSession, Result, Type, Value};
+use siding_values::{Category, Coercion, Error, NoSession, Result, Type, Value};
 use smallvec::SmallVec;
 
 use super::catalog::{Catalog, Constraint, ForeignKey, Index, IndexKey, KeySource, Oid, Table};
@@ -110,45 +110,60 @@ impl Index {
         !self.is_inverted() && !self.is_exclusion()
     }
 
-    fn admits(&self, row: &[Value]) -> bool {
-        self.predicate.as_ref().is_none_or(|predicate| {
-            evaluate(&predicate.bound, row, &NoSession).is_ok_and(|it| it.is_true())
-        })
+    fn admits(&self, row: &[Value]) -> Result<bool> {
+        match &self.predicate {
+            Some(predicate) => evaluate(&predicate.bound, row, &NoSession).map(|it| it.is_true()),
+            None => Ok(true),
+        }
     }
 
-    /// Visits all of a row's keys in order, each in `buffer`, for an index of either kind.
+    /// Visits all of a row's keys in order, each in `buffer`, for an index of either kind. Tells whether the row is known
+    /// to have no [`Failure`].
     pub(crate) fn for_each_key(
         &self,
         row: &[Value],
         buffer: &mut Vec<u8>,
         mut visit: impl FnMut(&mut Vec<u8>),
-    ) {
+    ) -> bool {
         if !self.is_inverted() {
-            if self.key(row, buffer) != Membership::Absent {
+            let (membership, is_sound) = self.key_and_soundness(row, buffer);
+            if membership != Membership::Absent {
                 visit(buffer);
             }
-        } else if self.admits(row) {
-            for (place, part) in self.keys.iter().enumerate() {
-                for term in part
-                    .term_class()
-                    .terms(&part.value(row).unwrap_or_default())
-                {
-                    write_term_key(self.oid, place, &term, buffer);
-                    visit(buffer);
-                }
+            return is_sound;
+        }
+        match self.admits(row) {
+            Ok(true) => {}
+            outcome => return outcome.is_ok(),
+        }
+        let mut is_sound = true;
+        for (place, part) in self.keys.iter().enumerate() {
+            let value = part.value(row);
+            is_sound &= value.is_ok();
+            for term in part.term_class().terms(&value.unwrap_or_default()) {
+                write_term_key(self.oid, place, &term, buffer);
+                visit(buffer);
             }
         }
+        is_sound
     }
 
-    /// Replaces `out` with a row's key, which lacks only the row id. A merge cannot fail, so an expression that does
-    /// counts as NULL.
+    /// Replaces `out` with a row's key, which lacks only the row id. A merge cannot fail, so a part that does is encoded
+    /// as NULL is. Readers go by the row's [`Failure`] then.
+    #[inline]
     pub(crate) fn key(&self, row: &[Value], out: &mut Vec<u8>) -> Membership {
-        if !self.admits(row) {
-            return Membership::Absent;
+        self.key_and_soundness(row, out).0
+    }
+
+    /// The same, and whether the row is known to have no [`Failure`].
+    pub(crate) fn key_and_soundness(&self, row: &[Value], out: &mut Vec<u8>) -> (Membership, bool) {
+        match self.admits(row) {
+            Ok(true) => {}
+            outcome => return (Membership::Absent, outcome.is_ok()),
         }
         out.clear();
         out.extend_from_slice(&self.oid.to_be_bytes());
-        let mut has_null = false;
+        let (mut has_null, mut has_failed) = (false, false);
         let mut encode = |value: &Value, order| {
             has_null |= value.is_null();
             key::encode(value, order, out);
@@ -159,15 +174,43 @@ impl Index {
                     == Some(&super::catalog::ExclusionOperator::Overlap) => {}
                 KeySource::Column(position) => encode(&row[position], part.order()),
                 KeySource::Expression(..) => {
-                    encode(&part.value(row).unwrap_or_default(), part.order())
+                    let value = part.value(row);
+                    has_failed |= value.is_err();
+                    encode(&value.unwrap_or_default(), part.order())
                 }
             }
         }
-        if self.forbids_collisions() && (!has_null || self.nulls_not_distinct) {
-            Membership::Exclusive
-        } else {
-            Membership::Shared
+        let is_comparable = !has_null || self.nulls_not_distinct && !has_failed;
+        let membership = match self.forbids_collisions() && is_comparable {
+            true => Membership::Exclusive,
+            false => Membership::Shared,
+        };
+        // The ranges of an exclusion constraint have not been evaluated.
+        (membership, !has_failed && !self.is_exclusion())
+    }
+
+    /// How the index fails for a row, if it does.
+    pub(crate) fn failure(&self, row: &[Value]) -> Option<Failure> {
+        let of_predicate = match self.admits(row) {
+            Ok(false) => return None,
+            outcome => outcome.err(),
+        };
+        let is_absent = of_predicate.is_some();
+        let (mut error, mut known) = (of_predicate, Vec::new());
+        for part in &self.keys {
+            match part.value(row) {
+                Ok(value) => known.extend(self.is_ordered().then_some(value)),
+                Err(of_part) => {
+                    error.get_or_insert(of_part);
+                    break;
+                }
+            }
         }
+        Some(Failure {
+            error: error?,
+            place: Span::prefixed(&self.prefix(&known)),
+            is_absent,
+        })
     }
 
     /// Fails where [`Self::key`] would have to overlook an error, as a local write must.
@@ -194,6 +237,24 @@ impl Index {
             .zip(&self.keys)
             .for_each(|(value, part)| key::encode(value, part.order(), &mut prefix));
         prefix
+    }
+}
+
+/// An expression of an index that cannot be evaluated for a row. Only a merge can bring such a row.
+pub(crate) struct Failure {
+    pub error: Error,
+    /// The keys that start with the parts before the one that fails. There is no telling where among them the row belongs.
+    place: Span,
+    /// Whether the predicate fails, so that the row has no entry at all.
+    is_absent: bool,
+}
+
+impl Failure {
+    /// Whether the entries in `span` may not be the rows that were asked for, or not in order if that is relied on.
+    pub fn bears_on(&self, span: &Span, is_order_relied_on: bool) -> bool {
+        let overlaps = span.start < self.place.end && self.place.start < span.end;
+        let covers = span.start <= self.place.start && self.place.end <= span.end;
+        overlaps && (self.is_absent || !covers || is_order_relied_on)
     }
 }
 

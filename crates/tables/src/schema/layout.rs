@@ -57,6 +57,8 @@ pub(crate) struct Layout {
     pub needs_cell: Vec<bool>,
     /// One for each of the table's indexes.
     pub indexes: Vec<IndexLayout>,
+    /// The places of those that have expressions, and so can fail for a row.
+    pub computed_indexes: Vec<usize>,
     pub checks: Vec<RowCheck>,
     /// Read it through [`Table::blobs`].
     pub blobs: Option<Arc<Blobs>>,
@@ -139,6 +141,9 @@ impl Layout {
             indexes: indexes
                 .iter()
                 .map(|index| IndexLayout::new(index, columns))
+                .collect(),
+            computed_indexes: (0..indexes.len())
+                .filter(|it| indexes[*it].expressions().next().is_some())
                 .collect(),
             checks,
             blobs,
@@ -837,6 +842,8 @@ pub(crate) struct LazyRow<'a> {
     pub failure: Option<Error>,
     /// The columns of such values.
     pub unreadable: Vec<Oid>,
+    /// A bit for each of the table's first indexes, which is set once it is known not to fail for the row.
+    sound_indexes: u64,
 }
 
 impl Drop for LazyRow<'_> {
@@ -873,7 +880,25 @@ impl<'a> LazyRow<'a> {
             has_large_value: false,
             failure: None,
             unreadable: Vec::new(),
+            sound_indexes: 0,
         }
+    }
+
+    /// Saves [`Self::fails_in_index`] the work, if the index at `place` is known to be sound for the row.
+    #[inline]
+    pub fn note_index(&mut self, place: usize, is_sound: bool) {
+        self.sound_indexes |= u64::from(is_sound).unbounded_shl(place as u32);
+    }
+
+    /// Whether an expression of the index at `place` cannot be evaluated for the row.
+    pub fn fails_in_index(&mut self, place: usize) -> bool {
+        let (table, is_sound) = (
+            self.table,
+            self.sound_indexes.unbounded_shr(place as u32) & 1 == 1,
+        );
+        !is_sound
+            && (table.indexes[place].failure(self.with(&table.layout.indexes[place].inputs)))
+                .is_some()
     }
 
     /// The value of one of the row's cells, or `None` if it does not fit. It never waits for a peer.

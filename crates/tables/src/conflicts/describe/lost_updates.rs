@@ -22,6 +22,7 @@ impl Describer<'_> {
             None => self.author(document, &entry.cells[0])?,
         };
         let row_data = wants_data.then(|| self.key_and_lost_values(key, document, entry));
+        let row_data = row_data.transpose()?;
         self.conflicts.push(Conflict {
             kind: entry.id.kind.name(),
             table: Some(key.table.0),
@@ -43,7 +44,7 @@ impl Describer<'_> {
             .transpose()
     }
 
-    fn key_and_lost_values(&self, key: RowKey, document: &Document, entry: &Entry) -> Json {
+    fn key_and_lost_values(&self, key: RowKey, document: &Document, entry: &Entry) -> Result<Json> {
         // Of two values with one name, the later counts.
         let mut data = Vec::new();
         for (cell, bytes) in entry.archived.iter().flat_map(|it| it.key_of_row()) {
@@ -52,17 +53,19 @@ impl Describer<'_> {
         for cell in Columns::new(self.catalog, key.table.0).key(document) {
             data.push(self.value(key, cell.column, &cell.value));
         }
+        let mut lost = Vec::new();
         for cell in &entry.cells {
-            let (name, mut value) = self.value(key, cell.column, &cell.value);
+            let bytes = self.without_restored((key, document), cell)?;
+            let (name, mut value) = self.value(key, cell.column, &bytes);
             if Digest::of(cell).is_some() {
                 value = Json::object([("unchanged", to_json(&Value::Bool(true), &Type::BOOL))]);
             }
-            data.push((name, value));
+            lost.push((cell.column, (name, value)));
         }
-        data.extend(self.added(key.table.0, entry.cells.iter().map(|cell| cell.column)));
-        Json::object(
+        data.extend(self.with_each_write(key.table.0, lost, |_| true));
+        Ok(Json::object(
             data.iter()
                 .map(|(name, value)| (name.as_str(), value.clone())),
-        )
+        ))
     }
 }

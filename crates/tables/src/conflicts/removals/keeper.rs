@@ -1,11 +1,13 @@
 //! Which rows a removal keeps: those in which it takes away a value that another node wrote, shown or lost.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use siding_store::{Cell, Dependency, Document, NodeId, RowKey, ScopeId, TableId, WriteSet};
 use siding_values::{Result, Value, cell};
 
 use super::Removal;
+use super::passed_on::PassedOn;
 use super::shelf::{KeptOrigin, KeptValues, Shelf};
 use crate::derive::lost_updates::Columns;
 use crate::derive::lost_updates::repeats::Digest;
@@ -37,6 +39,7 @@ pub(crate) struct Keeper<'a> {
     /// `None` if whole rows are kept.
     column: Option<&'a Column>,
     remover: Remover,
+    passed_on: OnceCell<Result<PassedOn>>,
     pub shelf: Shelf,
 }
 
@@ -56,6 +59,7 @@ impl<'a> Keeper<'a> {
             table,
             column,
             remover,
+            passed_on: OnceCell::new(),
             shelf: Shelf::of_drop(object),
         })
     }
@@ -67,6 +71,7 @@ impl<'a> Keeper<'a> {
             table,
             column: None,
             remover: Remover::Local(node),
+            passed_on: OnceCell::new(),
             shelf: Shelf::for_overwritten(),
         }
     }
@@ -103,7 +108,7 @@ impl<'a> Keeper<'a> {
             for cell in shown.into_iter().chain(tallies.into_iter().flatten()) {
                 writes.push(place_of(cell));
                 if latest.is_none_or(|it| it.version < cell.version)
-                    && self.is_peers(document, cell)?
+                    && self.may_be_peers(column, document, cell)?
                 {
                     latest = Some(cell);
                 }
@@ -195,7 +200,7 @@ impl<'a> Keeper<'a> {
         })
     }
 
-    fn is_peers(&self, document: &Document, cell: &Cell) -> Result<bool> {
+    fn may_be_peers(&self, column: &Column, document: &Document, cell: &Cell) -> Result<bool> {
         if cell.erased || cell.version.time == FILLED_AT {
             return Ok(false);
         }
@@ -204,7 +209,9 @@ impl<'a> Keeper<'a> {
             Remover::Local(node) => stored.is_local_write(node, document, cell),
             Remover::Peer(node) => (stored.written_by(document, cell)).map(|it| it == Some(node)),
         };
-        Ok(!is_own.map_err(from_store)?)
+        let passed_on = (self.passed_on).get_or_init(|| PassedOn::new(stored, self.table));
+        let passed_on = passed_on.as_ref().map_err(Clone::clone)?;
+        Ok(!is_own.map_err(from_store)? || passed_on.may_have(column, document, cell))
     }
 
     /// Has `draft` put a row on the shelf.

@@ -14,6 +14,7 @@ use siding_values::{
 
 use super::commit::SweepKind;
 use super::{Copying, Flow, Transaction};
+use crate::errors::vanished;
 use crate::read::set_aside::HiddenRows;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::identity::stable_hash;
@@ -22,6 +23,7 @@ use crate::schema::keys::Reference;
 use crate::schema::large::{ByteUse, Owner};
 use crate::schema::layout::{CellSource, Decoder};
 use crate::schema::row_version::{RowChanges, RowVersion};
+use crate::schema::sources::stored_inputs;
 use crate::schema::survival::{Scrutiny, is_hash, is_text, keeps_all};
 use crate::schema::type_history::{Environment, Formula, Method};
 use crate::schema::witness::Witness;
@@ -202,10 +204,17 @@ impl Transaction {
     /// When a key is converted by a formula, a late child's value may be the new key of another row.
     fn fence_children(&self, key: &Column, formula: Formula, context: &dyn Context) -> Result<()> {
         let uses = key.storage.history.uses_of(formula) + 1;
-        for child in self.catalog().columns_ever_pointing_to(key) {
-            let was_converted_first = child.storage.history.uses_of(formula) >= uses;
-            if !was_converted_first && child.generated.is_none() && child.oid != key.oid {
-                self.fence(child, Reliance::ForeignKey(formula), context)?;
+        let catalog = self.catalog();
+        for child in catalog.columns_ever_pointing_to(key) {
+            let (table, position) = (catalog.table(child.table))
+                .and_then(|it| Some((it, it.position_of(child.oid)?)))
+                .ok_or_else(|| vanished(child.oid))?;
+            for input in stored_inputs(&table.columns, &[position]) {
+                let input = &table.columns[input];
+                let was_converted_first = input.storage.history.uses_of(formula) >= uses;
+                if !was_converted_first && input.oid != key.oid {
+                    self.fence(input, Reliance::ForeignKey(formula), context)?;
+                }
             }
         }
         Ok(())
@@ -429,15 +438,7 @@ fn needs_no_session(expression: &Expr) -> bool {
 /// The columns with cells that an expression reads, directly or through generated columns, other than
 /// the one at `own`.
 fn other_inputs(table: &Table, own: usize, expression: &Expr) -> Vec<usize> {
-    let mut inputs = Vec::new();
-    for position in expression.columns() {
-        match &table.columns[position].generated {
-            Some(generated) => inputs.extend(generated.bound.columns()),
-            None => inputs.push(position),
-        }
-    }
+    let mut inputs = stored_inputs(&table.columns, &expression.columns());
     inputs.retain(|position| *position != own);
-    inputs.sort_unstable();
-    inputs.dedup();
     inputs
 }

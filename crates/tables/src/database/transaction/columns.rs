@@ -77,6 +77,7 @@ impl Transaction {
         let definition = Definition::Column(column.clone());
         self.write_definition(definition.clone())?;
         if let Some(default) = volatile {
+            self.keep_author(column.oid, context);
             self.fill_column(&column, default, context)?;
         }
         self.validate(&definition, None, context)

@@ -14,10 +14,12 @@ use super::attachments::require_bytes_unneeded;
 use crate::database::connection::definition_bytes;
 use crate::database::locks::{Mode, Subject, TableLock, Wait};
 use crate::errors::{from_members, from_store, vanished};
+use crate::schema::catalog::Expression;
 use crate::schema::catalog::identity::{self, Heading, cell_id, is_temporary};
 use crate::schema::catalog::later_names::note_builtin_namesake;
 use crate::schema::catalog::stored::{self, Cells};
 use crate::schema::catalog::*;
+use crate::schema::checks::calls_users_function;
 use crate::schema::policies;
 
 impl Transaction {
@@ -115,18 +117,18 @@ impl Transaction {
                 if let (Definition::Index(index), None) = (&definition, &old) {
                     self.follow_remade_key(index.table)?;
                 }
-                self.keep_settings(&definition, old.as_ref(), context.settings());
+                self.keep_settings(&definition, old.as_ref(), context);
                 self.validate(&definition, old.as_ref(), context)
             }
         }
     }
 
-    /// Stores the settings with a new CHECK, since it may hold only under them.
+    /// Stores the settings and the author with a new CHECK, since it may hold only for them.
     fn keep_settings(
         &self,
         definition: &Definition,
         old: Option<&Definition>,
-        settings: &Settings,
+        context: &dyn Context,
     ) {
         let has_new_check = match (definition, old) {
             (Definition::Constraint(new), None) => matches!(new.kind, ConstraintKind::Check(_)),
@@ -136,9 +138,31 @@ impl Transaction {
             }
             _ => false,
         };
+        let settings = context.settings();
         if has_new_check && *settings != Settings::default() {
             let cells = Cells::from([(stored::SETTINGS, stored::to_bytes(settings))]);
             self.stage(definition.oid(), cells);
+        }
+        let calls_function = |it: &Expression| it.bound.any(&mut calls_users_function);
+        let finds_names = match definition {
+            Definition::Constraint(new) => {
+                matches!(&new.kind, ConstraintKind::Check(it) if calls_function(it))
+            }
+            Definition::Domain(new) => new.checks.iter().any(|it| calls_function(&it.condition)),
+            _ => false,
+        };
+        if has_new_check && finds_names {
+            self.keep_author(definition.oid(), context);
+        }
+    }
+
+    /// Stores who has defined an object whose expression nodes will evaluate by themselves.
+    pub(super) fn keep_author(&self, oid: Oid, context: &dyn Context) {
+        if let Some(author) = context.author() {
+            self.stage(
+                oid,
+                Cells::from([(stored::AUTHOR, stored::to_bytes(&author))]),
+            );
         }
     }
 

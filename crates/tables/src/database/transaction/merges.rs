@@ -365,9 +365,10 @@ impl Transaction {
         let mut locked = self.state.lock().sight.locked_rows.get(&row).cloned();
         // DDL locks its table too, but only a query can have given a client its values.
         let is_relied_on = || !self.state.lock().has_defined_for_all();
-        if self.reader.locked_out_since(table.oid).is_some()
+        if let Some(table_lock) = self.reader.locked_out_since(table.oid)
             && (self.has_queried(table.oid) || is_relied_on())
-            && let Some(LateWrites { first, .. }) = self.writes_past_lock(table.oid, &self.stored())
+            && let Some(LateWrites { first, .. }) =
+                self.writes_between(table.oid, table_lock, &self.stored())
         {
             let row_lock = self
                 .state
@@ -424,6 +425,10 @@ impl Transaction {
     ) -> Option<LateWrites> {
         let late = if seen.is_some() || self.may_have_copied(table) || self.has_queried(table) {
             self.writes_after_copy(table, seen, now)
+        } else if let Some(table_lock) = self.reader.locked_out_since(table)
+            && !self.state.lock().has_defined_for_all()
+        {
+            self.writes_between(table, table_lock, now)
         } else {
             self.writes_past_lock(table, now)
         };

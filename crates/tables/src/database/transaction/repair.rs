@@ -164,6 +164,7 @@ fn acceptance(table: &Table, id: RowId, seen: &Document) -> Result<Option<Remedy
             Flaw::Null(_)
             | Flaw::Check(_)
             | Flaw::Generation(_)
+            | Flaw::Index(_)
             | Flaw::Overflow(_)
             | Flaw::Unsent => {}
         }

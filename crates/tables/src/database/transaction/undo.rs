@@ -46,6 +46,8 @@ pub struct Undo<'a> {
     ledger: Ledger<'a>,
     /// The one that is being taken back.
     transaction: Version,
+    /// When this depot first applied a part of it, in microseconds.
+    applied_at: u64,
     /// The rows that it has deleted, and so has an earlier transaction that still stands.
     other_deletes: BTreeMap<RowKey, Version>,
     shortfalls: Shortfalls,
@@ -69,6 +71,7 @@ impl<'a> Undo<'a> {
             context,
             ledger: Ledger(by),
             transaction,
+            applied_at: u64::MAX,
             other_deletes: BTreeMap::new(),
             shortfalls: Shortfalls::default(),
             awaited: 0,

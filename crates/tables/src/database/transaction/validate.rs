@@ -20,6 +20,7 @@ use crate::schema::catalog::*;
 use crate::schema::exclusion;
 use crate::schema::keys::{Link, Membership, Reference};
 use crate::schema::layout::depends_on_row_alone;
+use crate::schema::sources::source_cells;
 use crate::schema::violations::Violation;
 
 impl Transaction {
@@ -132,7 +133,7 @@ impl Transaction {
     ) -> Result<()> {
         let latest = self.latest();
         let late = self.writes_past_lock(table.oid, &latest.stored);
-        let cells = Vec::from_iter(columns.iter().map(|it| table.columns[*it].storage.cell));
+        let cells = source_cells(&table.columns, columns);
         let (mut scan, mut row, listed) = (
             latest.scan(table, columns)?,
             table.empty_row(),

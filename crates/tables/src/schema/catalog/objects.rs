@@ -59,6 +59,11 @@ impl Object {
         stored::field(&self.cells, stored::SETTINGS)
     }
 
+    /// For a CHECK, a domain or a column, if [`stored::AUTHOR`] was recorded. Releases before 0.8.0 did not.
+    pub fn author(&self) -> Option<siding_values::Author> {
+        stored::field(&self.cells, stored::AUTHOR)
+    }
+
     pub fn live(&self) -> Option<&Definition> {
         self.definition.as_ref().filter(|_| !self.is_dropped())
     }

@@ -299,6 +299,7 @@ impl Catalog {
                     since: self.binding_since(constraint),
                     created_at,
                     settings: self.settings_of(constraint.oid, &condition.bound),
+                    author: self.author_of(constraint.oid),
                     ..check
                 });
             }
@@ -315,6 +316,7 @@ impl Catalog {
                     condition.map_columns(|_| position);
                     checks.push(RowCheck {
                         settings: self.settings_of(domain.oid, &condition),
+                        author: self.author_of(domain.oid),
                         ..RowCheck::new("check", &check.name, condition, columns)
                     });
                 }
@@ -340,6 +342,10 @@ impl Catalog {
     }
 
     /// The unusual settings under which a constraint or a domain was given this condition, if they can matter.
+    pub(crate) fn author_of(&self, oid: Oid) -> Option<siding_values::Author> {
+        self.objects.get(oid)?.author()
+    }
+
     fn settings_of(&self, owner: Oid, condition: &Expr) -> Option<Settings> {
         let settings = self.objects.get(owner)?.settings();
         settings.filter(|_| !depends_on_row_alone(condition))

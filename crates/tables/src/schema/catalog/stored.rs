@@ -66,7 +66,7 @@ pub(super) const OF_FORMAT_2: ColumnId = ColumnId(26);
 pub(crate) const BODIES: ColumnId = ColumnId(27);
 const IS_LOCAL: ColumnId = ColumnId(28);
 const HAS_BEEN_SUM: ColumnId = ColumnId(29);
-const MERGE: ColumnId = ColumnId(30);
+pub(crate) const MERGE: ColumnId = ColumnId(30);
 pub(crate) const OF_FORMAT_4: ColumnId = ColumnId(31);
 pub(super) const NAME: ColumnId = ColumnId(32);
 /// A function's body and options, as listed below.
@@ -84,6 +84,8 @@ const PRIORITY: ColumnId = ColumnId(52);
 const SET_ASIDE: ColumnId = ColumnId(53);
 /// A table's retention rule. Only a table that has had one has the cell.
 const RETENTION: ColumnId = ColumnId(70);
+/// The [author](siding_values::Author) of a CHECK that calls users' functions, or of a column's volatile first default.
+pub(crate) const AUTHOR: ColumnId = ColumnId(77);
 /// An index's operators of exclusion.
 const EXCLUSION: ColumnId = ColumnId(55);
 /// A function's [`Aggregation`].

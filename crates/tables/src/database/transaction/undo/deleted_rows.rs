@@ -25,9 +25,12 @@ impl Undo<'_> {
             self.shortfalls.note(Shortfall::NeverHere, delete.key);
         }
         let mut values = values::old_values(table, delete)?;
-        for (value, column) in values.iter_mut().zip(&table.columns) {
+        for (position, (value, column)) in values.iter_mut().zip(&table.columns).enumerate() {
             let old = std::mem::take(value);
-            if column.generated.is_none() {
+            // A rewrite has missed the row, which may have had a default or a generated value there.
+            if table.layout.needs_cell[position] && !values::has_old(delete, column.storage.cell) {
+                self.shortfalls.note(Shortfall::ChangedType, delete.key);
+            } else if column.generated.is_none() {
                 match values::to_write(column, delete, old) {
                     Ok(old) => *value = old,
                     Err(shortfall) => self.shortfalls.note(shortfall, delete.key),
@@ -86,10 +89,8 @@ impl Undo<'_> {
         values: &mut [Value],
     ) -> Result<()> {
         for (value, column) in values.iter_mut().zip(&table.columns) {
-            let has_value =
-                |cell| (delete.values.iter()).any(|it| it.column == cell && it.old.is_some());
             if let Some(fill) = column.storage.fill()
-                && !has_value(column.storage.cell)
+                && !values::has_old(delete, column.storage.cell)
                 && let Some(interpreter) = &self.by.reader.interpreter
             {
                 // It is of the column's first type.

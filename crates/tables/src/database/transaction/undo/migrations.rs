@@ -12,6 +12,34 @@ use crate::errors::from_store;
 use crate::schema::catalog::{Column, Oid, Table, stored};
 use crate::schema::row_version::push_change;
 
+/// A dropped column whose place another may have taken.
+struct Replaced {
+    /// All that it has had its values in.
+    cells: Vec<ColumnId>,
+    last_cell: ColumnId,
+    /// Whether a row that lacked `last_cell` at the time of the transaction would have had a value in it at the drop.
+    had_value_without_cell: bool,
+}
+
+impl Replaced {
+    fn has_lost_value_of(&self, entry: &HistoryEntry) -> bool {
+        let null = cell::to_vec(&Value::Null);
+        let is_changed = |it: &HistoryValue| {
+            let [old, new] = [&it.old, &it.new].map(|side| side.as_deref().unwrap_or(&null));
+            old != new || self.had_value_without_cell && it.old != it.new && it.old.is_none()
+        };
+        let mut own = (entry.values.iter()).filter(|it| self.cells.contains(&it.column));
+        match entry.operation {
+            Operation::Update => own.any(is_changed),
+            Operation::Delete => {
+                own.any(is_changed)
+                    || self.had_value_without_cell && !values::has_old(entry, self.last_cell)
+            }
+            _ => false,
+        }
+    }
+}
+
 impl Undo<'_> {
     /// Notes the tables and columns that the transaction has dropped. Their values cannot come back, and what it wrote may be
     /// their only copy. This goes by the schema, since only the history of its own depot says who erased them.
@@ -55,25 +83,18 @@ impl Undo<'_> {
     pub(super) fn note_replaced_columns(&mut self, entries: &[HistoryEntry]) -> Result<()> {
         let mut replaced = BTreeMap::new();
         for table in BTreeSet::from_iter(entries.iter().map(|it| it.key.table)) {
-            replaced.insert(table, self.replaced_cells(table.0)?);
+            replaced.insert(table, self.replaced_columns(table.0)?);
         }
-        let null = cell::to_vec(&Value::Null);
         for entry in entries {
-            let is_lost = |it: &HistoryValue| {
-                let [old, new] = [&it.old, &it.new].map(|side| side.as_deref().unwrap_or(&null));
-                old != new && replaced[&entry.key.table].contains(&it.column)
-            };
-            if matches!(entry.operation, Operation::Update | Operation::Delete)
-                && entry.values.iter().any(is_lost)
-            {
+            if (replaced[&entry.key.table].iter()).any(|it| it.has_lost_value_of(entry)) {
                 self.shortfalls.note(Shortfall::ReplacedColumn, entry.key);
             }
         }
         Ok(())
     }
 
-    /// The cells of the dropped columns that are older than one which the table still has.
-    fn replaced_cells(&self, table: Oid) -> Result<Vec<ColumnId>> {
+    /// The dropped columns that are older than one which the table still has.
+    fn replaced_columns(&self, table: Oid) -> Result<Vec<Replaced>> {
         let (catalog, latest) = (self.by.catalog(), self.by.latest());
         let (mut live, mut dropped) = (Vec::new(), Vec::new());
         for (column, is_dropped) in catalog.columns_ever(table) {
@@ -83,16 +104,26 @@ impl Undo<'_> {
                 .map_err(from_store)?;
             let creator = definition.cell(ColumnId::LOCATION).map(|it| it.version);
             let columns = if is_dropped { &mut dropped } else { &mut live };
-            columns.push((column, creator));
+            let drop = definition.cell(stored::DROPPED);
+            let was_there = drop.is_none_or(|it| it.version.time.micros >= self.applied_at);
+            columns.push((column, creator, was_there));
         }
-        dropped.retain(|(old, creator)| {
+        dropped.retain(|(old, creator, _)| {
             live.iter()
                 .any(|it| it.0.number > old.number && it.1 != *creator)
         });
-        Ok(dropped
-            .iter()
-            .map(|(column, _)| column.storage.cell)
-            .collect())
+        let replaced = dropped.into_iter().map(|(column, _, was_there)| {
+            let cells = column.storage.history.cells(column.oid);
+            let is_null_without_cell = column.generated.is_none()
+                && column.storage.fill.is_none()
+                && column.read_missing().is_some_and(|it| it.is_null());
+            Replaced {
+                cells: cells.map(|(cell, _)| cell).collect(),
+                last_cell: column.storage.cell,
+                had_value_without_cell: was_there && !is_null_without_cell,
+            }
+        });
+        Ok(replaced.collect())
     }
 
     /// Gives `row`, which has just come back with its values as they read, the late cells that it had. They are listed again.

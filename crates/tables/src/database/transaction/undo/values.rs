@@ -298,6 +298,11 @@ pub(super) fn change_of_sum(
     new.subtract(&old).map(Some)
 }
 
+/// Whether the row had this cell before the entry.
+pub(super) fn has_old(entry: &HistoryEntry, cell: ColumnId) -> bool {
+    (entry.values.iter()).any(|it| it.column == cell && it.old.is_some())
+}
+
 /// The entry's old cell of `column`, if that was listed because a conversion loses a part of it.
 pub(super) fn late_cell<'e>(column: &Column, entry: &'e HistoryEntry) -> Option<&'e [u8]> {
     let value = entry

@@ -41,6 +41,7 @@ impl Undo<'_> {
             is_known = true;
             if is_wanted(entry.scopes.0)? {
                 work.has_gap |= !applied.is_whole;
+                self.applied_at = self.applied_at.min(applied.at);
                 work.positions.insert(applied.position);
                 work.entries.push(entry);
             }

@@ -1,0 +1,56 @@
+//! Values that a node may have written only to pass them on. Their cells name that node, and no longer whoever chose them.
+//!
+//! An update writes all the columns that are `together` with one that it changes, and an undo writes old values again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use siding_members::Roster;
+use siding_store::{Cell, Document, Snapshot, Version};
+use siding_values::Result;
+
+use crate::derive::{flaws, undone};
+use crate::errors::from_store;
+use crate::schema::catalog::{Column, Oid, Table, stored};
+
+/// Tells such values among those of one table.
+#[derive(Default)]
+pub(super) struct PassedOn {
+    undoers: BTreeSet<Version>,
+    /// For each column, the time until which it may have been in a group. A policy leaves no trace of the one before it.
+    grouped_until: BTreeMap<Oid, u64>,
+}
+
+impl PassedOn {
+    pub fn new(snapshot: &Snapshot, table: &Table) -> Result<Self> {
+        if !Roster::new(snapshot).is_larger_than(1) {
+            return Ok(Self::default());
+        }
+        let policy_set_at = |oid: Oid| -> Result<u64> {
+            let definition = snapshot.document(stored::key(oid)).map_err(from_store)?;
+            let policy = definition.cell(stored::MERGE);
+            Ok(policy.map_or(0, |it| it.version.time.micros))
+        };
+        let (group, for_table) = (table.together(), policy_set_at(table.oid)?);
+        let mut grouped_until = BTreeMap::new();
+        for (position, column) in table.columns.iter().enumerate() {
+            let until = match group.contains(&position) {
+                true => u64::MAX,
+                false => policy_set_at(column.oid)?.max(for_table),
+            };
+            grouped_until.insert(column.oid, until);
+        }
+        Ok(Self {
+            undoers: undone::undoers(snapshot)?,
+            grouped_until,
+        })
+    }
+
+    /// Whether `cell`, in which `row` has its value of `column`, may be one.
+    pub fn may_have(&self, column: &Column, row: &Document, cell: &Cell) -> bool {
+        let until = self.grouped_until.get(&column.oid);
+        let may_be_grouped = until.is_some_and(|it| cell.version.time.micros <= *it);
+        let mut writes = cell.version.sources().map(Version::transaction);
+        may_be_grouped && !cell.is_tally() && flaws::is_update(row, cell)
+            || writes.any(|it| self.undoers.contains(&it))
+    }
+}
