@@ -215,6 +215,14 @@ def value_stays_as_it_was_cast_if_the_only_full_depot_that_had_it_is_lost(f):
     comes_to(f, "as-cast", value_after_the_loss_of_the_loser(f), "SELECT mm FROM gaps ORDER BY id", [("12.660",), ("9.000",)])
 
 
+@case("loss", "EXCUSE-2")
+def value_that_stays_as_a_losing_cast_rounded_it_is_listed(f):
+    depot = value_after_the_loss_of_the_loser(f)
+    comes_to(f, "listed", depot, "SELECT kind, row_data->>'mm' FROM siding.conflicts", [("schema", "9")])
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    comes_to(f, "dismissed", depot, "SELECT kind FROM siding.conflicts", [])
+
+
 @case("hole", "SLEEPER-3")
 def originals_go_once_every_full_depot_has_the_cast(f):
     """A large one shows that, by its file."""

@@ -259,7 +259,14 @@ fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]>
                     .cell(column.storage.cell)
                     .is_some_and(|it| it.version.time == FILLED_AT)
             };
+            // Such a cast's own writes are what it has rounded. A full depot that has the original replaces it.
+            let is_rounded_in_vain = |cell: &Cell| {
+                column.is_under_overruled_cast(cell)
+                    && cell.version.author != cell.place.writer
+                    && !is_default()
+            };
             row.read(column, bytes, ByteUse::Always)
+                .filter(|_| !(document.cell(column.storage.cell)).is_some_and(is_rounded_in_vain))
                 .filter(|_| {
                     !column.is_cut_short(bytes) && (!column.loses_part(bytes) || is_default())
                 })

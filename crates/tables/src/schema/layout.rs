@@ -9,8 +9,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use siding_store::{
-    BlobRef, Blobs, CellValue, ColumnId, Document, PackedRow, Record, RowId, RowKey, StoredRow,
-    TableId,
+    BlobRef, Blobs, Cell, CellValue, ColumnId, Document, PackedRow, Record, RowId, RowKey,
+    StoredRow, TableId,
 };
 use siding_values::cell::Shortcut;
 use siding_values::{
@@ -444,6 +444,13 @@ impl Column {
             && history.may_lose_part(time, named)
             && (BlobRef::decode(bytes).is_some()
                 || history.loses_part(time, named, sums::without_seen(written), &self.data_type))
+    }
+
+    /// Whether a cell has been through abandoned conversions, which can have lost a part of its value by their casts and in no other way.
+    pub(crate) fn is_under_overruled_cast(&self, cell: &Cell) -> bool {
+        let (history, (named, _)) = (&self.storage.history, cell::split_conversion(&cell.value));
+        let rounding = history.rounding_among(named, |id| history.has_abandoned(id));
+        !cell.erased && rounding.is_some()
     }
 
     /// Whether a cell was written under a rival type of the column, and has lost something by the cast to the one that won.

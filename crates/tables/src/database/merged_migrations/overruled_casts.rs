@@ -50,7 +50,7 @@ pub(super) fn save_own_values(
             let Some(rounded) = change.cell(id).filter(|it| !it.erased) else {
                 continue;
             };
-            let is_refused = is_on_winning_side && is_overruled(column, rounded);
+            let is_refused = is_on_winning_side && column.is_under_overruled_cast(rounded);
             let lacking = cast.originals_for(rounded, true);
             let lacking = lacking.filter(|all| !coming.contains(all));
             if !is_refused && lacking.is_none() {
@@ -67,7 +67,7 @@ pub(super) fn save_own_values(
             let Some(own) = row.cell(id).filter(is_same_write).filter(|it| !it.erased) else {
                 continue;
             };
-            if is_refused && own_key == key && !is_overruled(column, own) {
+            if is_refused && own_key == key && !column.is_under_overruled_cast(own) {
                 // It also beats what the loser puts back, which the winner's changes may have had reason to alter.
                 let version = rounded.version.converted().converted();
                 let again = Document::from_cells(vec![Cell {
@@ -165,7 +165,8 @@ fn put_back(
     let id = original.column;
     let is_rounded_original = |cell: &Cell| {
         let mut sources = cell.version.sources();
-        is_overruled(column, cell) && sources.any(|it| it.to_bytes()[..] == version.value[..])
+        column.is_under_overruled_cast(cell)
+            && sources.any(|it| it.to_bytes()[..] == version.value[..])
     };
     let is_due = row.cell(id).is_some_and(is_rounded_original) && !column.has_been_sum();
     let Some(scope) = row.scope().filter(|_| is_due && row.is_visible()) else {
@@ -218,11 +219,4 @@ fn present_row(now: &Snapshot, origin: &KeptOrigin) -> siding_store::Result<(Row
         return Ok((successor, now.document(successor)?));
     }
     Ok((origin.row, row))
-}
-
-/// Whether a cell has been through abandoned conversions, which can have lost a part of its value by their casts and in no other way.
-fn is_overruled(column: &Column, cell: &Cell) -> bool {
-    let (history, (named, _)) = (&column.storage.history, cell::split_conversion(&cell.value));
-    let rounding = history.rounding_among(named, |id| history.has_abandoned(id));
-    !cell.erased && rounding.is_some()
 }
