@@ -177,7 +177,7 @@ def words_lost(nodes, conns, schema, steps):
 
     def words_on(name):
         lists = [f"SELECT row_data::text FROM siding.{it} WHERE table_name = '{schema}.t'" for it in ("conflicts", "lost_updates", "removed")]
-        return set(re.findall(r"W\d+x", str([conns[name].execute(it).fetchall() for it in ["TABLE t", *lists]])))
+        return set(re.findall(r"W\d+x", str([conns[name].execute(it).fetchall() for it in ["SELECT t::text FROM t", *lists]])))
 
     sync("ann", "bob")
     authors, removed = {}, set()
