@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import psycopg
 
-from rig import Profile, answer, case, connect, errors, expected_failure, now, until
+from rig import Profile, answer, case, connect, errors, now, until
 from steps_ageing import ROWS, RULES, SCHEMA, Calendar, having, work
 from steps_sync import behind, comes_to, regional_depot
 
@@ -33,7 +33,6 @@ def edits_for_fourteen_weeks(f, time_column):
     f.expect(sum(spent[-3:]) < 5 * sum(spent[1:4]) + 1, f"a week costs what its changes do: the tablets' CPU seconds in each were {spent}")
 
 
-@expected_failure
 @case("promise", "AGE-15")
 def a_weeks_edits_cost_no_more_each_week_if_they_set_the_time_column(f):
     edits_for_fourteen_weeks(f, "updated_at")
@@ -71,7 +70,6 @@ def edits_for_half_a_year(f, time_column):
         office.rows("SELECT siding.age_now()")
 
 
-@expected_failure
 @case("stuck", "AGE-18")
 def a_depot_goes_on_taking_the_work_of_tablets_whose_edits_set_the_time_column(f):
     edits_for_half_a_year(f, "updated_at")
@@ -109,7 +107,6 @@ def late_edit_of_a_moved_row_without_the_head_office(f, edit):
     f.expect(until(lambda: answer(new, shown) == whole and not answer(old, shown), 30), "mended: the head office's return does not put it right")
 
 
-@expected_failure
 @case("wrong", "RECORD-2")
 def moved_row_stays_in_its_new_region_if_a_late_edit_changes_its_time(f):
     late_edit_of_a_moved_row_without_the_head_office(f, "note = 'worse', seen_at = now()")
@@ -163,7 +160,6 @@ def weeks_of_rescheduled_jobs(f, reschedules):
     f.expect(costs[-1] < 5 * max(costs[0], 0.5), f"level: the same work took the head office {costs} s of CPU, week by week")
 
 
-@expected_failure
 @case("stuck", "RECORD-3")
 def tablet_catches_up_on_a_month_of_jobs_that_were_rescheduled_and_moved(f):
     weeks_of_rescheduled_jobs(f, reschedules=True)
@@ -187,7 +183,6 @@ def urgent_edit_of_an_ageing_row_behind_a_backlog(f, edit):
     f.expect(not depot.one("SELECT count(*) FROM readings"), f"first: the urgent edit came with the backlog, after {now() - began:.0f} s")
 
 
-@expected_failure
 @case("promise", "RECORD-4")
 def urgent_edit_that_sets_its_rows_time_passes_the_backlog(f):
     urgent_edit_of_an_ageing_row_behind_a_backlog(f, "note = 'broken', seen_at = now()")
@@ -228,7 +223,6 @@ def edits_for_many_times_keep(f, time_column):
     f.expect(sum(spent[-3:]) < 3 * sum(spent[1:4]) + 1, "a week costs what its changes do")
 
 
-@expected_failure
 @case("promise", "WEEKS-1")
 def edits_that_set_the_time_column_cost_no_more_once_their_periods_close(f):
     edits_for_many_times_keep(f, "updated_at")

@@ -1,7 +1,7 @@
 """Periods that a node has dropped, and regions that come back."""
 
 from cases_ageing_depots import region
-from rig import Profile, answer, case, connect, errors, expected_failure, now, until
+from rig import Profile, answer, case, connect, errors, now, until
 from steps_ageing import ROWS, RULES, SCHEMA, Calendar, work
 from steps_sync import back_up, comes_to, leave
 
@@ -42,13 +42,11 @@ def tablet_is_given_back_a_region_that_it_still_hides(f, days):
     f.expect(not torn, f"whole: {len(torn)} queries showed a visit without the asset of its transaction and region")
 
 
-@expected_failure
 @case("wrong", "RECORD-5")
 def tablet_shows_its_old_region_until_it_has_back_one_whose_next_quarter_has_opened(f):
     tablet_is_given_back_a_region_that_it_still_hides(f, days=91)
 
 
-@expected_failure
 @case("wrong", "RECORD-5")
 def tablet_shows_no_half_of_a_region_that_it_gets_back_after_ten_months(f):
     tablet_is_given_back_a_region_that_it_still_hides(f, days=300)
@@ -81,7 +79,6 @@ def depot_holds_half_that_a_mate_has_carried(f, is_in_a_period):
     f.expect(until(lambda: office.one("SELECT note FROM assets WHERE id = 3") == "1", 60), f"delivered: {errors(office)}")
 
 
-@expected_failure
 @case("promise", "TRACE-6")
 def depot_names_the_tablet_that_has_the_rest_of_a_transaction_in_an_aged_period(f):
     """The manual says to release a half once the nodes that are named have synced."""
@@ -112,7 +109,6 @@ def rejoins_with_an_edit_in_a_dropped_period(f, keep_it):
     f.expect(found == [("1",)], f"served: {found}")
 
 
-@expected_failure
 @case("stuck", "WEEKS-2")
 def a_revoked_tablets_late_edit_of_a_row_that_a_mate_reopened_stops_no_query(f):
     def keep_it(office, near):

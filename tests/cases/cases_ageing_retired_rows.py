@@ -2,7 +2,7 @@
 import datetime
 import os
 
-from rig import answer, case, expected_failure, listed
+from rig import answer, case, listed
 from steps_ageing import Calendar
 from steps_periods import RULE, SCHEMA, comes_back, ids, passes, retire, two_depots
 from steps_sync import comes_to, leave
@@ -22,7 +22,6 @@ def retires_in_september_2030(f, scopes):
         f.expect(ids(node, "assets") == list(range(1, 14)), f"only aged rows are retired: {node.name} has the assets {ids(node, 'assets')}, and lists {listed(node)}")
 
 
-@expected_failure
 @case("loss", "AGE-1")
 def retiring_spares_the_tables_with_no_rule_in_a_scope_that_no_tablet_holds(f):
     retires_in_september_2030(f, (3,))
@@ -48,7 +47,6 @@ def adds_a_child_while_its_parent_is_carried(f, *rules):
     f.expect(ids(office, "readings") == [1, 2], f"only aged rows are retired: a week-old reading of an open visit is gone, which leaves {ids(office, 'readings')}")
 
 
-@expected_failure
 @case("loss", "AGE-10")
 def a_late_child_whose_tables_rule_was_unset_stays_with_its_carried_parent(f):
     adds_a_child_while_its_parent_is_carried(f, "SELECT siding.set_retention('readings', interval '7 days', 'at')", "SELECT siding.unset_retention('readings')")
@@ -81,7 +79,6 @@ def mends_twins(f, days):
     f.expect(ids(office, "readings") == [1, 2, 3], f"open work is not retired: the head office has the readings {ids(office, 'readings')}, and lists {listed(office)}")
 
 
-@expected_failure
 @case("loss", "AGE-11")
 def the_children_of_twins_that_were_carried_stay_with_the_twin_that_is_left(f):
     mends_twins(f, 28)
@@ -110,7 +107,6 @@ def removes_rows_with_listed_values(f, remove):
         comes_to(f, "an entry outlasts its row", node, entries, [("schema", "a few"), ("schema", "B2")], 3)
 
 
-@expected_failure
 @case("loss", "AGE-13")
 def a_listed_late_value_outlasts_the_retiring_of_its_row(f):
     removes_rows_with_listed_values(f, lambda office: retire(f, office))
@@ -144,7 +140,6 @@ def retires_photos_that_are_needed(f, deletes_parent):
     f.expect(2 in ids(office, "photos"), f"a row that another refers to is not retired: the head office lists {listed(office)}")
 
 
-@expected_failure
 @case("loss", "AGE-12")
 def retiring_spares_an_orphan_that_is_referred_to_or_whose_attachment_the_archive_lacks(f):
     retires_photos_that_are_needed(f, True)

@@ -1,6 +1,6 @@
 """Rows that should leave their tablets."""
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_ageing import Calendar
 from steps_periods import RULE, SCHEMA, comes_back, ids, passes, retire, two_depots
 from steps_sync import comes_to, leave
@@ -19,7 +19,6 @@ def takes_a_scopes_last_tablet(f, scopes):
     f.expect(ids(office, "visits") == [], f"old rows are retired: the head office still has {ids(office, 'visits')}")
 
 
-@expected_failure
 @case("promise", "AGE-6")
 def the_rows_of_a_scope_that_has_lost_its_last_tablet_age_and_are_retired(f):
     takes_a_scopes_last_tablet(f, ["4"])
@@ -49,7 +48,6 @@ def returns_after_four_months(f, has_second_depot):
     f.expect(not until(lambda: gone & set(ids(far, "visits")), 15), f"rows that came and went are not sent: it shows {ids(far, 'visits')}, and its mate {ids(near, 'visits')}")
 
 
-@expected_failure
 @case("promise", "AGE-7")
 def a_tablet_that_returns_to_its_only_depot_is_not_sent_the_rows_that_came_and_went(f):
     returns_after_four_months(f, False)
@@ -70,7 +68,6 @@ def ages_a_parent_from_before_the_rule(f, childs_time):
     comes_to(f, "old rows leave", tablet, "SELECT id FROM visits", [], 10)
 
 
-@expected_failure
 @case("promise", "AGE-17")
 def a_row_from_before_the_rule_whose_time_is_null_leaves_with_its_parent(f):
     ages_a_parent_from_before_the_rule(f, "NULL")

@@ -3,7 +3,7 @@ import time
 
 from cases_ageing_late_open_work import go_away, returns
 from cases_ageing_open_work import work
-from rig import answer, case, expected_failure, listed, until
+from rig import answer, case, listed, until
 from steps_ageing import Calendar
 from steps_periods import RULE, SCHEMA, comes_back, ids, passes, two_depots
 from steps_sync import comes_to, leave
@@ -31,7 +31,6 @@ def reopens_an_aged_row(f, days_behind):
     comes_to(f, "open work comes back", tablet, "SELECT id, is_open FROM visits", [("1", "t")], 20)
 
 
-@expected_failure
 @case("wrong", "AGE-2")
 def a_row_that_was_reopened_while_the_head_offices_clock_was_behind_comes_back_once_that_is_right(f):
     reopens_an_aged_row(f, 30)
@@ -56,7 +55,6 @@ def gives_an_aged_child_a_young_parent(f, change):
              f"what a row refers to stays: the tablet has the visits {ids(tablet, 'visits')}, and lists {listed(tablet)}")
 
 
-@expected_failure
 @case("wrong", "AGE-3")
 def an_aged_child_that_gets_a_young_parent_brings_back_what_it_refers_to(f):
     gives_an_aged_child_a_young_parent(f, "UPDATE readings SET visit = 3")
@@ -85,7 +83,6 @@ def inserts_one_key_in_two_weeks(f, *rules):
         f.expect(got == [], f"twins in one scope take children: {node.name}: {got}")
 
 
-@expected_failure
 @case("stuck", "AGE-4")
 def twins_of_one_scope_take_children_although_they_leave_in_different_weeks(f):
     inserts_one_key_in_two_weeks(f, RULE)
@@ -107,7 +104,6 @@ def refers_across_scopes(f, is_away):
         f.expect(ids(both, "visits") != [2] and not listed(both), f"what a row refers to stays: the tablet has {ids(both, 'visits')}, and lists {listed(both)}")
 
 
-@expected_failure
 @case("wrong", "AGE-5")
 def a_row_stays_while_its_referrer_in_another_scope_waits_for_a_tablet(f):
     refers_across_scopes(f, True)
@@ -133,7 +129,6 @@ def moves_the_new_parent_of_an_earlier_row(f, other_rows):
         comes_to(f, "a moved row takes its children along", node, joined, [("4", "1")], 10)
 
 
-@expected_failure
 @case("wrong", "AGE-9")
 def a_large_tables_row_from_before_its_rule_follows_a_new_parent_to_another_scope(f):
     moves_the_new_parent_of_an_earlier_row(f, 20001)
@@ -158,7 +153,6 @@ def closes_earlier_referrers(f, is_away):
     comes_to(f, "what a row refers to stays", tablet, orphans, [("0", "0")], 10)
 
 
-@expected_failure
 @case("wrong", "AGE-14")
 def a_row_stays_while_closed_rows_from_before_a_rule_refer_to_it(f):
     closes_earlier_referrers(f, True)
@@ -189,7 +183,6 @@ def refers_late_to_an_older_row(f, days_away):
         clock.pass_days(7)
 
 
-@expected_failure
 @case("wrong", "AGE-16")
 def a_regional_depot_keeps_what_an_aged_row_that_came_late_refers_to(f):
     refers_late_to_an_older_row(f, (28, 14))
@@ -207,7 +200,6 @@ def open_work_comes_home(f, offline):
     returns(f, tablet, keeps=[1])
 
 
-@expected_failure
 @case("wrong", "DESIGN-4")
 def open_work_stays_that_got_its_time_after_its_insert(f):
     open_work_comes_home(f, ["INSERT INTO defects (id, region, at) VALUES (1, 3, NULL)", "UPDATE defects SET at = now() WHERE id = 1"])

@@ -27,7 +27,6 @@ def shifts_of_one_tablet(f, rules):
         tablet.start()
 
 
-@expected_failure
 @case("stuck", "BRINK-1")
 def tablet_that_writes_in_many_periods_goes_on_delivering(f):
     """Rows are kept for two years, and there is one of each week. After each of 70 starts, the tablet updates those 104 in one statement."""
@@ -56,7 +55,6 @@ def offline_shifts_and_a_new_invite(f, starts):
     f.expect(has_come, f"delivers: the depot has {depot.one('SELECT min(seen) FROM visits')} of {starts} commits: {errors(depot)}")
 
 
-@expected_failure
 @case("stuck", "BRINK-1")
 def new_invite_lets_a_tablet_with_many_heads_deliver(f):
     """The tablet is started 45 times offline, and updates a row in each of 127 periods. It then joins again, as the refusal advises."""
@@ -94,7 +92,6 @@ def shifts_of_a_crew(f, rules):
     f.expect(max(first_copy, new.usage()[1]) < TABLET_MB, f"memory: a tablet with 1,248 rows took {first_copy:.0f} MB, and {new.usage()[1]:.0f} MB to start again")
 
 
-@expected_failure
 @case("promise", "BRINK-2")
 def past_starts_of_a_crew_with_many_periods_leave_a_tablet_its_memory(f):
     """Rows are kept for two years. Three tablets are each started 20 times, and then update one row of each week in each of four regions."""

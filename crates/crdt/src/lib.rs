@@ -34,7 +34,7 @@ pub use error::Unreadable;
 pub use fingerprint::{BUCKET_POSITIONS, Fingerprint};
 pub use ids::{ColumnId, FleetId, NodeId, RowId, RowKey, ScopeId, ScopeSet, TableId, WriterId};
 pub use level::{Feature, Level, Levels};
-pub use period::Week;
+pub use period::{RegionId, Week};
 pub use provenance::{Link, SignedMove};
 pub use stamp::{Ceiling, Dot, HybridTimestamp, Seq, Version, system_clock};
 pub use successor::Successor;

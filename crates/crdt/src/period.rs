@@ -44,8 +44,18 @@ impl Week {
     }
 }
 
+/// What a region and its periods have in common. Compare these, and not scopes, to ask who may have a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RegionId(ScopeId);
+
 impl ScopeId {
-    /// What a region and its periods have in common. `None` for the scopes that have no name.
+    /// A scope that has no name is a region with no periods.
+    #[inline]
+    pub fn region(self) -> RegionId {
+        RegionId(*self.region_range().start())
+    }
+
+    /// The upper bits that name its region. `None` for the scopes that have no name.
     #[inline]
     pub fn region_key(self) -> Option<u64> {
         Some(self.0 >> 16).filter(|key| *key != 0 && self != Self::LOCAL)

@@ -77,7 +77,7 @@ pub struct Progress {
     pub dropped: Week,
     /// Each `closed` beyond `cut_off`, with when it was reached, in seconds since 1970.
     closings: Vec<(Week, i64)>,
-    /// The tablets that had not answered for `cut_off`. They are sent nothing more of the periods up to there.
+    /// The tablets that had not answered for `cut_off`, or have yet to drop what they missed before. They are sent nothing more of the periods up to there.
     pub overdue: BTreeSet<NodeId>,
     pub heard: Heard,
 }
@@ -108,7 +108,7 @@ impl Heard {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Answer {
     pub closed: Week,
-    /// It has none of them up to this one. It says so only if regional depots drop periods.
+    /// It has none of them up to this one. That is kept up to date only if regional depots drop periods, or it is overdue.
     pub dropped: Week,
     /// In microseconds since 1970.
     pub given_at: u64,
@@ -191,17 +191,21 @@ impl Progress {
     pub fn cutting_off(
         &self,
         now: i64,
-        answers: &[(NodeId, Week)],
+        answers: &[(NodeId, Answer)],
         is_awaited: impl Fn(NodeId) -> bool,
     ) -> Option<Self> {
         let due = self.closed.min(Week::of(now));
-        let awaited = answers.iter().filter(|it| it.1 < due && is_awaited(it.0));
-        let answered = awaited.map(|it| it.1).min().unwrap_or(due);
+        let awaited = (answers.iter()).filter(|it| it.1.closed < due && is_awaited(it.0));
+        let answered = awaited.map(|it| it.1.closed).min().unwrap_or(due);
         let mut next = self.clone();
         next.cut_off = due.min(answered.max(self.waited_out(now)));
         next.closings.retain(|(week, _)| *week > next.cut_off);
-        let silent = answers.iter().filter(|(_, week)| *week < next.cut_off);
-        next.overdue = silent.map(|(node, _)| *node).collect();
+        // One that has just returned would otherwise be sent every period that it has missed.
+        let is_overdue = |(node, answer): &&(NodeId, Answer)| {
+            answer.closed < next.cut_off
+                || (self.overdue.contains(node) && answer.dropped < self.cut_off)
+        };
+        next.overdue = answers.iter().filter(is_overdue).map(|it| it.0).collect();
         (next.cut_off > self.cut_off).then_some(next)
     }
 
@@ -271,6 +275,33 @@ impl Roster {
             .value(PROGRESS)
             .and_then(Progress::decode);
         Ok(stated.unwrap_or_else(|| calendar.usual.clone()))
+    }
+
+    /// The regions whose progress is stated. A member has held each, though none may any more.
+    pub fn stated_regions(&self) -> Result<Vec<ScopeId>> {
+        let mut regions = Vec::new();
+        for row in self.snapshot.rows(CALENDAR).documents() {
+            let (key, row) = row?;
+            let progress = row.value(PROGRESS).and_then(Progress::decode);
+            regions.extend(
+                progress
+                    .and_then(|it| it.region)
+                    .filter(|it| region_row(*it) == key),
+            );
+        }
+        Ok(regions)
+    }
+
+    /// The region that `scope` is or is a period of, if the calendar names it or it is one of this node's.
+    pub fn region_itself(&self, scope: ScopeId) -> Result<Option<ScopeId>> {
+        let row = self.document(region_row(scope))?;
+        if let Some(progress) = row.value(PROGRESS).and_then(Progress::decode) {
+            return Ok(progress.region);
+        }
+        Ok(match self.local()?.map(|own| own.scopes.holdings()) {
+            Some(ScopeSet::Only(regions)) => scope.kin_in(&regions).next(),
+            _ => None,
+        })
     }
 
     /// Only a node that holds `region` can tell.
@@ -377,6 +408,27 @@ mod tests {
     const EARLY: NodeId = NodeId([1; 32]);
     const LATE: NodeId = NodeId([2; 32]);
 
+    fn answer(closed: u16, dropped: u16) -> Answer {
+        Answer {
+            closed: Week(closed),
+            dropped: Week(dropped),
+            given_at: 0,
+        }
+    }
+
+    #[test]
+    fn a_tablet_is_overdue_until_it_has_dropped_what_it_missed() {
+        let began = Week(3000).start();
+        let mut closed = Progress::as_of(began).closing(began).unwrap();
+        closed.overdue.insert(LATE);
+        for (dropped, is_overdue) in [(2999, true), (3000, false)] {
+            let answers = [(EARLY, answer(3001, 0)), (LATE, answer(3001, dropped))];
+            let left = closed.cutting_off(began + 7 * DAY, &answers, |_| true);
+            let overdue = Vec::from_iter(left.unwrap().overdue);
+            assert_eq!(overdue, Vec::from_iter(is_overdue.then_some(LATE)));
+        }
+    }
+
     #[test]
     fn a_period_closes_a_week_before_it_leaves_and_waits_two_weeks_for_answers() {
         let began = Week(3000).start();
@@ -384,12 +436,12 @@ mod tests {
         assert_eq!((closed.closed, closed.cut_off), (Week(3001), Week(3000)));
         assert_eq!(closed.closing(began + 6 * DAY), None);
 
-        let all = [(EARLY, Week(3001)), (LATE, Week(3001))];
+        let all = [(EARLY, answer(3001, 0)), (LATE, answer(3001, 0))];
         assert_eq!(closed.cutting_off(began + 6 * DAY, &all, |_| true), None);
         let left = closed.cutting_off(began + 7 * DAY, &all, |_| true).unwrap();
         assert_eq!((left.cut_off, left.overdue.len()), (Week(3001), 0));
 
-        let one = [(EARLY, Week(3001)), (LATE, Week(3000))];
+        let one = [(EARLY, answer(3001, 0)), (LATE, answer(3000, 0))];
         assert_eq!(closed.cutting_off(began + 14 * DAY, &one, |_| true), None);
         for (now, is_awaited) in [(began + 15 * DAY, true), (began + 7 * DAY, false)] {
             let left = closed.cutting_off(now, &one, |_| is_awaited).unwrap();

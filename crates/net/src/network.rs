@@ -509,6 +509,13 @@ impl Network {
         self.node.clock_lag()
     }
 
+    /// The earliest clock of the peers that are connected, in seconds since 1970.
+    pub fn earliest_peers_clock(&self) -> Option<i64> {
+        let connections = self.node.connections();
+        let earliest = connections.iter().map(|it| it.peers_clock()).min();
+        earliest.map(|micros| micros / 1_000_000)
+    }
+
     /// Says how this node, if it is a tablet, keeps unheard open work out of the periods that it lets go. It lets none go until then.
     pub fn carry_unheard_by(&self, carry: crate::fleet::leaving::CarryUnheard) {
         _ = self.node.authority.leaving.carry_unheard.set(carry);

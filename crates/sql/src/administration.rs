@@ -550,8 +550,10 @@ fn check(call: &Call) -> Result<Rows> {
     if !runner.sees_all_rows() {
         return Err(crate::roles::permission_denied("function", "check"));
     }
-    let found = runner.transaction.snapshot().check()?.into_iter();
-    call.rows(found.map(|found| {
+    let mut found = runner.transaction.snapshot().check()?;
+    let check_interrupt = || runner.check_interrupt();
+    found.extend(runner.engine().missing_from_tablets(&check_interrupt)?);
+    call.rows(found.into_iter().map(|found| {
         call.record(vec![
             found.object.into(),
             found.row_id.map(row_id).into(),

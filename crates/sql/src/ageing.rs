@@ -3,6 +3,8 @@
 //! Nothing is stored but the calendar, so a crash, a restore or another head office costs only time.
 
 mod earlier_rows;
+mod steps;
+mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
@@ -10,11 +12,10 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use siding_members::{Calendar, Heard, Level, Progress, Roster, listed};
-use siding_net::{Effort, heads_in};
-use siding_store::{BlobId, Dependency, NodeId, ScopeId, ScopeSet, Snapshot, Week, WriterId};
+use siding_members::{Answer, Calendar, Heard, Level, Progress, Roster, listed};
+use siding_store::{BlobId, NodeId, ScopeId, ScopeSet, Snapshot, Week, WriterId};
 use siding_tables::{Catalog, Database, from_members, from_store};
-use siding_values::{Error, Result};
+use siding_values::Result;
 
 use crate::engine::Engine;
 
@@ -32,6 +33,7 @@ pub(crate) struct Ageing {
     turn: Mutex<()>,
     waits: Mutex<Waits>,
     unsafe_heads: Mutex<earlier_rows::UnsafeHeads>,
+    sweep: Mutex<sweep::Sweep>,
     write_archive: OnceLock<Box<WriteArchive>>,
     /// Held throughout `siding.retire`.
     retiring: Mutex<()>,
@@ -81,12 +83,14 @@ pub(crate) struct Outlook<'a> {
 pub(crate) fn start(engine: &Engine) {
     let database = std::sync::Arc::downgrade(&engine.database);
     let carry = move |periods: &BTreeSet<ScopeId>, heard: &dyn Fn(ScopeId, NodeId) -> u64| {
-        if let Some(Err(error)) = database
-            .upgrade()
-            .map(|it| it.carry_unheard(periods, heard))
-        {
-            tracing::warn!(%error, hint = "the head office brings it back", "could not keep open work on this tablet as its period leaves");
+        let Some(database) = database.upgrade() else {
+            return false;
+        };
+        let outcome = database.carry_unheard(periods, heard);
+        if let Err(error) = &outcome {
+            tracing::warn!(%error, hint = "the period stays until that succeeds; check the disk", "could not keep open work on this tablet as its period leaves");
         }
+        outcome.is_ok()
     };
     engine.network.carry_unheard_by(Box::new(carry));
 }
@@ -102,13 +106,13 @@ impl Engine {
         let store = self.database.store();
         let has_calendar = store.snapshot().row_count(siding_members::CALENDAR) > 0;
         if has_calendar && self.database.schema_owner()? == Some(store.node()) {
-            self.age(is_cancelled)?;
+            self.age(false, is_cancelled)?;
         }
         Ok(())
     }
 
-    /// The same on any full depot.
-    pub(crate) fn age(&self, is_cancelled: &dyn Fn() -> bool) -> Result<()> {
+    /// The same on any full depot. If it `is_asked` to, the sweep does not rest.
+    pub(crate) fn age(&self, is_asked: bool, is_cancelled: &dyn Fn() -> bool) -> Result<()> {
         let _turn = self.ageing.turn.lock();
         let (stored, roster) = (
             self.database.store().snapshot(),
@@ -133,7 +137,7 @@ impl Engine {
         {
             outlook.age_earlier_rows(is_cancelled)?;
         }
-        Ok(())
+        self.sweep(is_asked, is_cancelled)
     }
 
     /// Opens those that the rules of `catalog` will need.
@@ -206,7 +210,7 @@ impl Engine {
         Ok(regions.into_iter().map(warning).collect())
     }
 
-    fn seconds_now(&self) -> i64 {
+    pub(crate) fn seconds_now(&self) -> i64 {
         ((self.database.store().options().clock)() / 1_000_000) as i64
     }
 }
@@ -254,36 +258,10 @@ impl<'a> Outlook<'a> {
             .map_err(from_members)
     }
 
-    fn take_steps(&self, is_cancelled: &dyn Fn() -> bool) -> Result<()> {
-        let mut pass = Pass {
-            outlook: self,
-            effort: Effort {
-                is_cancelled,
-                ..Effort::of(PATIENCE)
-            },
-            has_second_copy: None,
-            waits: Waits::default(),
-        };
-        let mut news = Vec::new();
-        for &region in self.regions.keys() {
-            let stated = self.progress(region)?;
-            let progress = pass.advance(region, stated.clone())?;
-            news.extend((progress != stated).then_some(progress));
-        }
-        let usual = self.calendar.usual_at(self.now);
-        let usual = if usual != self.calendar.usual && pass.advance_the_rest(&usual)? {
-            Some(&usual)
-        } else {
-            None
-        };
-        if usual.is_some() || !news.is_empty() {
-            let membership = self.engine.network.membership();
-            membership
-                .state_progress(&news, usual)
-                .map_err(from_members)?;
-        }
-        *self.engine.ageing.waits.lock() = pass.waits;
-        Ok(())
+    /// The regions that members hold or have held.
+    fn known_regions(&self) -> Result<BTreeSet<ScopeId>> {
+        let stated = self.roster.stated_regions().map_err(from_members)?;
+        Ok(self.regions.keys().copied().chain(stated).collect())
     }
 
     /// Those of `region` after one week, up to another.
@@ -336,11 +314,15 @@ impl<'a> Outlook<'a> {
 
     /// The last period that regional depots have held for long enough.
     fn due_on_depots(&self, progress: &Progress) -> Week {
+        match self.is_on_regional_depot(progress) {
+            true => self.calendar.due_on_depots(self.now).min(progress.cut_off),
+            false => Week(0),
+        }
+    }
+
+    fn is_on_regional_depot(&self, progress: &Progress) -> bool {
         let mut regional = self.depots.iter().filter(|it| it.1 != ScopeSet::Everything);
-        let is_held =
-            (progress.region).is_some_and(|region| regional.any(|it| it.1.contains(region)));
-        let due = self.calendar.due_on_depots(self.now).min(progress.cut_off);
-        if is_held { due } else { Week(0) }
+        (progress.region).is_some_and(|region| regional.any(|it| it.1.contains(region)))
     }
 
     fn cutting_off(&self, progress: &Progress) -> Result<Option<Progress>> {
@@ -378,7 +360,7 @@ impl<'a> Outlook<'a> {
     }
 
     /// How far each of the region's tablets has answered.
-    fn answers(&self, progress: &Progress) -> Result<Vec<(NodeId, Week)>> {
+    fn answers(&self, progress: &Progress) -> Result<Vec<(NodeId, Answer)>> {
         let Some((region, tablets)) = progress
             .region
             .and_then(|it| self.tablets.get_key_value(&it))
@@ -387,7 +369,7 @@ impl<'a> Outlook<'a> {
         };
         let answer = |node: &NodeId| {
             let answer = self.roster.answer(*node, *region).map_err(from_members)?;
-            Ok((*node, answer.closed))
+            Ok((*node, answer))
         };
         tablets.iter().map(answer).collect()
     }
@@ -406,8 +388,8 @@ impl<'a> Outlook<'a> {
         let is_closed = week <= progress.closed;
         if is_closed && week > progress.waited_out(self.now) {
             let mut names = BTreeSet::new();
-            for (node, answered) in self.answers(progress)? {
-                if answered < week && self.can_answer(node) {
+            for (node, answer) in self.answers(progress)? {
+                if answer.closed < week && self.can_answer(node) {
                     names.insert(self.roster.name(node).map_err(from_members)?);
                 }
             }
@@ -428,102 +410,5 @@ impl<'a> Outlook<'a> {
         let is_head_office =
             self.engine.database.schema_owner()? == Some(self.engine.database.store().node());
         Ok((!is_head_office).then(|| "the head office".to_owned()))
-    }
-}
-
-/// One look at all regions.
-struct Pass<'a> {
-    outlook: &'a Outlook<'a>,
-    effort: Effort<'a>,
-    /// Whether the fleet has a second depot or a backup at all, once that has been asked.
-    has_second_copy: Option<bool>,
-    waits: Waits,
-}
-
-impl Pass<'_> {
-    /// Takes one region through the steps that are due.
-    fn advance(&mut self, region: ScopeId, mut progress: Progress) -> Result<Progress> {
-        let (outlook, database) = (self.outlook, &self.outlook.engine.database);
-        progress.region = Some(region);
-        if let Some(next) = progress.closing(outlook.now) {
-            let periods = outlook.periods(region, progress.closed, next.closed);
-            if self.is_safe(&periods)? {
-                database.carry_from(&periods, None)?;
-                progress = next;
-            } else {
-                self.waits.on_tablets.insert(region);
-            }
-        }
-        if let Some(mut next) = outlook.cutting_off(&progress)? {
-            let periods = outlook.periods(region, progress.cut_off, next.cut_off);
-            // The answers have come with late work, which may need more rows. To carry those is a write in these periods too.
-            if self.is_safe(&periods)?
-                && (!database.carry_from(&periods, Some(next.cut_off))?
-                    || self.is_safe(&periods)?)
-            {
-                next.heard = outlook.heard(region, &progress)?;
-                progress = next;
-            } else {
-                self.waits.on_tablets.insert(region);
-            }
-        }
-        let due = outlook.due_on_depots(&progress);
-        if due > progress.dropped {
-            let holders = outlook.holders(&progress, due)?;
-            let dropped = holders.iter().map(|it| it.1).fold(due, Week::min);
-            let periods = outlook.periods(region, progress.dropped, dropped);
-            // A copy that this step destroys cannot count.
-            if self.are_safe(&self.heads_in(&periods)?, true)? {
-                progress.dropped = progress.dropped.max(dropped);
-            } else {
-                self.waits.on_depots.insert(region);
-            }
-        }
-        Ok(progress)
-    }
-
-    /// Tells whether the regions that no member holds may come as far as `next`. Their open work must be there for their first tablet.
-    fn advance_the_rest(&mut self, next: &Progress) -> Result<bool> {
-        let outlook = self.outlook;
-        if !self.is_safe(&[])? {
-            return Ok(false);
-        }
-        let mut periods = Vec::new();
-        for scope in outlook.stored.scopes().map_err(from_store)? {
-            let is_due =
-                (outlook.calendar.usual.cut_off.plus(1)..=next.cut_off).contains(&scope.week());
-            if is_due && outlook.progress(scope)?.region.is_none() {
-                periods.push(scope);
-            }
-        }
-        outlook
-            .engine
-            .database
-            .carry_from(&periods, Some(next.cut_off))?;
-        Ok(true)
-    }
-
-    /// Even periods that are empty here wait until there is a second depot or a backup, since a tablet may have rows in them.
-    fn is_safe(&mut self, periods: &[ScopeId]) -> Result<bool> {
-        if self.has_second_copy.is_none() {
-            self.has_second_copy = Some(self.are_safe(&[self.outlook.calendar.beginning], false)?);
-        }
-        Ok(self.has_second_copy == Some(true) && self.are_safe(&self.heads_in(periods)?, false)?)
-    }
-
-    fn heads_in(&self, periods: &[ScopeId]) -> Result<Vec<Dependency>> {
-        let newest = self.outlook.engine.database.store().snapshot();
-        heads_in(&newest, periods).map_err(from_store)
-    }
-
-    fn are_safe(&self, heads: &[Dependency], on_full_depots: bool) -> Result<bool> {
-        let mut safety = self.outlook.engine.network.safety(self.effort);
-        if on_full_depots {
-            safety = safety.on_full_depots();
-        }
-        Ok(safety
-            .risk_to_heads(heads)
-            .map_err(Error::internal)?
-            .is_none())
     }
 }

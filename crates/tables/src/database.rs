@@ -1,6 +1,6 @@
 //! What all connections of a node share.
 
-mod carrying;
+pub(crate) mod carrying;
 pub(crate) mod checker;
 pub(crate) mod connection;
 mod earlier_releases;

@@ -37,6 +37,7 @@ pub use conflicts::{
     RemovedQuery, RemovedRow, mass_deletes, parse_transaction_id,
 };
 pub use database::Database;
+pub use database::carrying::{AgeingStep, Holders, Judgement};
 pub use database::connection::Connection;
 pub use database::earlier_rows::AgeingRegion;
 pub use database::locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};

@@ -50,9 +50,10 @@ pub(crate) struct Leaving {
     pub carry_unheard: OnceLock<CarryUnheard>,
 }
 
-/// Takes out of some periods the rows that must stay, and that a node has inserted after the time that is given for it there.
+/// Takes out of some periods the rows that must stay by what a node has written after the time that is given for it there. Tells
+/// whether it has succeeded.
 pub type CarryUnheard =
-    Box<dyn Fn(&BTreeSet<ScopeId>, &dyn Fn(ScopeId, NodeId) -> u64) + Send + Sync>;
+    Box<dyn Fn(&BTreeSet<ScopeId>, &dyn Fn(ScopeId, NodeId) -> u64) -> bool + Send + Sync>;
 
 #[derive(Default)]
 struct Periods {
@@ -291,7 +292,7 @@ fn review(node: &Arc<Node>, effort: Effort<'_>, ends_rest: bool) -> Result<bool>
     Ok(!is_unchanged)
 }
 
-/// Tells whether that has been done for all of the `past` periods, which it cannot be while the node is still starting.
+/// Tells whether that has been done for all of the `past` periods, which it cannot be while the node is still starting, or its disk is full.
 fn carry_unheard(node: &Node, past: &BTreeSet<ScopeId>, snapshot: &Snapshot) -> Result<bool> {
     let leaving = &node.authority.leaving;
     let Some(carry) = leaving.carry_unheard.get() else {
@@ -324,7 +325,9 @@ fn carry_unheard(node: &Node, past: &BTreeSet<ScopeId>, snapshot: &Snapshot) -> 
             if has_left { u64::MAX } else { 0 }
         })
     };
-    carry(&unjudged.keys().copied().collect(), &heard_until);
+    if !carry(&unjudged.keys().copied().collect(), &heard_until) {
+        return Ok(false);
+    }
     leaving.periods.lock().judged.extend(unjudged);
     Ok(true)
 }
@@ -339,8 +342,9 @@ fn answer(node: &Node, own: &Member, snapshot: &Snapshot, calendar: &Calendar) -
         let dropped = stored
             .map(|it| Week(it.week().0.saturating_sub(1)))
             .fold(progress.cut_off, Week::min);
+        let is_drop_awaited = calendar.depot_weeks.is_some() || progress.overdue.contains(&node.id);
         let is_news = progress.closed > progress.cut_off.max(given.closed)
-            || (calendar.depot_weeks.is_some() && dropped > given.dropped);
+            || (is_drop_awaited && dropped > given.dropped);
         if is_news && shown.contains(region) && own.holdings.contains(region) {
             node.membership
                 .answer_roll_call(region, progress.closed, dropped)?;

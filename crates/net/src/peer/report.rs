@@ -153,7 +153,8 @@ impl Node {
             scopes.insert(scope_name(*scope, members));
             for member in members {
                 let is_other = ![sender, receiver].contains(&member.node);
-                if is_other && member.shut_out.is_none() && member.holdings.contains(*scope) {
+                // One that has been away still has the periods that it is no longer to hold.
+                if is_other && member.shut_out.is_none() && member.holdings.has_region_of(*scope) {
                     holders.insert(member.name.clone());
                 }
             }

@@ -171,7 +171,7 @@ fn age_now(call: &Call) -> Result<Value> {
     let is_cancelled = || runner.check_interrupt().is_err();
     // What late work calls for is otherwise seen to within seconds.
     engine.database.settle()?;
-    engine.age(&is_cancelled)?;
+    engine.age(true, &is_cancelled)?;
     engine
         .network
         .age_now(&is_cancelled)

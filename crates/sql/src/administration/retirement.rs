@@ -65,6 +65,8 @@ fn retire(call: &Call) -> Result<Value> {
     let since_1970 = i64::from(before) * DAY - timestamp_from_unix_micros(0) / 1_000_000;
     // No region's periods have left after those of the regions that nobody holds.
     let last = Week::of(since_1970 - 1).min(calendar.usual.cut_off);
+    // A wrong clock may once have taken the calendar further.
+    let last = last.min(Week::of(engine.seconds_now()));
     membership.state_retired(last).map_err(from_members)?;
     let retired = (engine.database).retire(
         &runner.transaction,
@@ -81,7 +83,7 @@ fn retire(call: &Call) -> Result<Value> {
     if retired.kept > 0 {
         runner.warn(error!(
             WARNING,
-            "{} old rows stay, since others refer to them, their exception holds, or this node lacks their large values",
+            "{} old rows stay, since others refer to them, their exception holds, their rule keeps them, or this node lacks their large values",
             retired.kept
         ));
     }

@@ -20,7 +20,8 @@ impl Outlook<'_> {
             is_cancelled,
             ..Effort::of(PATIENCE)
         };
-        for &region in self.regions.keys().take_while(|_| !is_cancelled()) {
+        let regions = self.known_regions()?.into_iter();
+        for region in regions.take_while(|_| !is_cancelled()) {
             let progress = self.progress(region)?;
             let weeks = self.calendar.weeks_from(Week(0));
             let past = weeks.take_while(|it| *it <= progress.cut_off);

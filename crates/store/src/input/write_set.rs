@@ -329,7 +329,15 @@ impl WriteSet {
                 );
                 ColumnId::LOCATION
             };
-            cells.push(self.cell(seen, location.scope, column, location.encode()));
+            let mut cell = self.cell(seen, location.scope, column, location.encode());
+            // To change a row's period says nothing of its region or its parent, so it must not beat a write that does.
+            if let Some((replaced, previous)) = seen.location_cell().zip(previous)
+                && previous.parent == location.parent
+                && previous.scope.region() == location.scope.region()
+            {
+                cell.version = replaced.version.converted();
+            }
+            cells.push(cell);
             if let Some(parent) = location.parent {
                 self.refer_to(parent);
             }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use siding_blobs::Blobs;
 use siding_crdt::bytes::put_sized;
-use siding_crdt::{Cell, CellValue, ColumnId, Document, RowKey, TableId, Version};
+use siding_crdt::{Cell, CellValue, ColumnId, Document, RowKey, ScopeId, TableId, Version};
 use siding_disk::Result;
 
 use crate::keys::{self, Sink};
@@ -133,6 +133,11 @@ pub trait Schema: Any + Send + Sync {
     /// Whether the table's rows may be in other periods than their parents. They then follow those only to other regions.
     fn has_own_periods(&self, _table: TableId) -> bool {
         false
+    }
+
+    /// The scope of the region that `scope` is or is a period of, if `snapshot` tells. An id alone does not.
+    fn region_itself(&self, _snapshot: &Snapshot, _scope: ScopeId) -> Option<ScopeId> {
+        None
     }
 
     /// The transactions that gave the scoped tables of `snapshot`, whose schema this is, their rules.

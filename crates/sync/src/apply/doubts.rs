@@ -135,8 +135,9 @@ fn is_of_a_stray_part(doubt: &Doubt, transfers: &[&Transfer]) -> bool {
         && parts.all(|it| it.manifest.is_passed_on() && !it.is_from_depot)
 }
 
-/// Whether tablets alone bring `doubt`, about a period that this depot has dropped. Only one that was revoked or restored can have
-/// written there, and it must not stop the queries of every region while the head office is down.
+/// Whether no depot has applied what brings `doubt`, about a period that this depot has dropped. Only a tablet that was revoked or
+/// restored can have written there, and it must not stop the queries of every region while the head office is down. A depot that holds
+/// its batch back passes that on, and then vouches for nothing.
 fn is_from_a_dropped_period(doubt: &Doubt, transfers: &[&Transfer], scopes: &ScopeSet) -> bool {
     let mut bringers = transfers
         .iter()
@@ -145,7 +146,7 @@ fn is_from_a_dropped_period(doubt: &Doubt, transfers: &[&Transfer], scopes: &Sco
     !scopes.contains(doubt.from)
         && scopes.has_region_of(doubt.from)
         && bringers.peek().is_some()
-        && bringers.all(|it| !it.is_from_depot)
+        && bringers.all(|it| !it.is_from_depot || it.manifest.is_passed_on())
 }
 
 /// The scope of a head of `transfer` that brings one side of `doubt`.

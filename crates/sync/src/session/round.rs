@@ -94,7 +94,15 @@ impl Permissions {
                 (ScopeSet::Everything, theirs) => snapshot.holdings().union(theirs),
                 (ours, _) => ours.clone(),
             };
-            ours.read = without_hidden(&wanted, hidden).into_owned();
+            // The periods that a hidden region has gained meanwhile are no copy of it, and come with the rest.
+            let (shown, mut put_off) = (snapshot.shown_scopes(), hidden.clone());
+            if let ScopeSet::Only(wanted) = &wanted {
+                let mut regions = Vec::from_iter(hidden.iter().copied());
+                regions.dedup_by_key(|it| it.region());
+                regions.retain(|it| !shown.has_region_of(*it));
+                put_off.extend(regions.into_iter().flat_map(|it| it.kin_in(wanted)));
+            }
+            ours.read = without_hidden(&wanted, &put_off).into_owned();
         }
         let stranded = ScopeSet::only(replica.receipts.unheld_scopes.lock().iter().copied());
         let scopes = involved

@@ -3,7 +3,7 @@
 //! What is left to do follows from the store, so a crash costs only time. The replacement is one transaction for each region, so no
 //! tablet has a row without those that it refers to. If only its deletes survive a restore, `moving/rescue.rs` inserts the successors again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use siding_store::{
 use siding_values::Result;
 
 use super::Database;
-use super::carrying::{carry_listed, needed_among};
+use super::carrying::{AgeingStep, carry_listed, needed_among};
 use super::moving::itinerary::Itinerary;
 use super::transaction::Isolation;
 use crate::derive::closing::rule_chain;
@@ -80,7 +80,8 @@ impl Database {
                     _ => return Ok(()),
                 }
                 // A row that was needed just then has been carried under its old id.
-                self.carry_from(&[call.region.period(call.terms.week)], None)?;
+                let period = call.region.period(call.terms.week);
+                self.carry_from(&[period], &AgeingStep::default())?;
             }
             call.end(store)?;
         }
@@ -149,6 +150,7 @@ impl Database {
             draft: store.draft(&snapshot.stored),
             itinerary: Itinerary::in_scope(store, call.region),
             new_parents: BTreeMap::new(),
+            timeless: BTreeSet::new(),
             count: 0,
         };
         replacer.draft.skip_gate();
@@ -232,6 +234,8 @@ struct Replacer<'a> {
     itinerary: Itinerary<'a>,
     /// For each child with a rule of its own whose parent has been replaced: the parent's new key.
     new_parents: BTreeMap<RowKey, RowKey>,
+    /// Such children that have no time, and so leave with their parents. No call has closed them, so they are moved.
+    timeless: BTreeSet<RowKey>,
     count: u64,
 }
 
@@ -271,7 +275,14 @@ impl Replacer<'_> {
                     continue;
                 };
                 match catalog.table(key.table.0) {
-                    Some(table) if table.retention.is_some() => ruled_children.push((key, parent)),
+                    Some(table) if table.retention.is_some() => {
+                        ruled_children.push((key, parent));
+                        if row.scope() == Some(self.call.region)
+                            && retention::due_of(table, key.row, &row).is_none()
+                        {
+                            self.timeless.insert(key);
+                        }
+                    }
                     Some(_) => {
                         generation.insert(key, family);
                         families[family].push((key, row));
@@ -344,15 +355,18 @@ impl Replacer<'_> {
 
     /// Returns the draft, and how many rows it ages.
     fn finish(mut self) -> Result<(WriteSet, u64)> {
-        for (child, parent) in self.new_parents {
+        let children = self.new_parents.keys().chain(&self.timeless);
+        for &child in BTreeSet::from_iter(children) {
             let row = self.snapshot.stored.document(child).map_err(from_store)?;
-            if let Some(scope) = row.scope() {
-                let parent = Some(parent);
-                let moved = self
-                    .draft
-                    .correct_location(child, &row, Location { scope, parent });
-                moved.map_err(from_store)?;
+            let Some(mut location) = row.location() else {
+                continue;
+            };
+            location.parent = self.new_parents.get(&child).copied().or(location.parent);
+            if self.timeless.contains(&child) {
+                location.scope = self.period;
             }
+            let moved = self.draft.correct_location(child, &row, location);
+            moved.map_err(from_store)?;
         }
         self.itinerary.write(&mut self.draft)?;
         Ok((self.draft, self.count))

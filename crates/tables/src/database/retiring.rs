@@ -3,16 +3,19 @@
 //! They are ordinary deletes. So every other holder follows, a restore brings none back, the tombstones are collected, and a
 //! write that the archive lacks is listed. The periods themselves stay, with their heads.
 
-use std::collections::{BTreeSet, HashSet};
-use std::sync::Arc;
+mod needed;
 
-use siding_store::{BlobId, Dot, RowKey, ScopeId, Snapshot, TableId, Week, WriterId};
+use std::collections::{BTreeSet, HashSet};
+
+use siding_store::{BlobId, Delete, Dot, RowKey, ScopeId, Snapshot, Week, WriterId};
 use siding_values::Result;
 
+use self::needed::Needed;
 use super::Database;
-use super::carrying::not_to_be_retired;
 use super::locks::{TableLock, Wait};
 use super::transaction::Transaction;
+use super::transaction::commit::take_listed_values;
+use crate::derive::catalog_of;
 use crate::errors::from_store;
 use crate::schema::catalog::Table;
 use crate::schema::retention::ages;
@@ -21,7 +24,7 @@ use crate::schema::retention::ages;
 #[derive(Default)]
 pub struct Retired {
     pub rows: u64,
-    /// The rows that stay, since they are needed or the archive lacks their large values.
+    /// The rows that stay, since they are young or needed, or the archive lacks their large values.
     pub kept: u64,
     /// The periods that stay whole, since they were written after the archive.
     pub changed_periods: u64,
@@ -50,32 +53,28 @@ impl Database {
         // No row leaves the tablets before those that refer to it, so this order keeps the foreign keys.
         periods.sort_unstable_by_key(|it| it.week());
         drop(snapshot);
-        let mut going = Arc::new(BTreeSet::from_iter(periods.iter().copied()));
-        let judge = |going: &Arc<_>, judged: &[ScopeId], incomplete: &[RowKey]| {
-            let (snapshot, incomplete) = (self.background_snapshot(), incomplete.iter().copied());
-            not_to_be_retired(self.store(), &snapshot, (going, judged), incomplete, check)
-        };
+        let mut needed = Needed::among(&periods, last);
         without_writers(caller, || Ok(()))?;
         let incomplete = Vec::from_iter(lacking.iter().map(|it| it.row));
-        let mut kept = judge(&going, &periods, &incomplete)?;
+        needed.judge(&self.background_snapshot(), &periods, incomplete, check)?;
 
         let mut retired = Retired::default();
         for period in periods {
             let outcome = without_writers(caller, || {
                 // Clients may have referred to its rows since.
-                kept.extend(judge(&going, &[period], &[])?);
-                self.retire_period(period, archived, &kept, check)
+                needed.judge(&self.background_snapshot(), &[period], Vec::new(), check)?;
+                self.retire_period(period, archived, &needed.kept, check)
             });
             match outcome? {
                 Some(rows) => retired.rows += rows,
                 None => {
                     // Its rows stay, and so must those of later periods that they refer to.
-                    Arc::make_mut(&mut going).remove(&period);
+                    needed.going.remove(&period);
                     retired.changed_periods += 1;
                 }
             }
         }
-        retired.kept = kept.len() as u64;
+        retired.kept = needed.kept.len() as u64;
         Ok(retired)
     }
 
@@ -98,10 +97,11 @@ impl Database {
         for item in stored.item_keys(period, Dot::MIN..=Dot::MAX) {
             check()?;
             let (place, key) = item.map_err(from_store)?;
-            if key.table < TableId::FIRST_USER || kept.contains(&key) {
+            // A late row of a dropped table is listed until it is dismissed.
+            if catalog_of(&stored).table(key.table.0).is_none() || kept.contains(&key) {
                 continue;
             }
-            let row = stored.document(key).map_err(from_store)?;
+            let mut row = stored.document(key).map_err(from_store)?;
             // A row has an item for each write that still shows, and one of them has its location.
             let is_its_turn = (row.location_cell_in(period)).is_some_and(|it| it.place == place);
             if !is_its_turn || !row.is_visible() || row.scope() != Some(period) {
@@ -112,7 +112,9 @@ impl Database {
             }
             // A late edit is listed with the row's key.
             let keep = stored.schema().key_columns(key.table);
-            draft.delete(key, &row, &keep).map_err(from_store)?;
+            let spared = take_listed_values(catalog_of(&stored), key, &mut row);
+            let deleted = draft.delete_sparing(key, (&row, &spared), &keep, Delete::Plain);
+            deleted.map_err(from_store)?;
             count += 1;
         }
         store.commit(draft).map_err(from_store)?;

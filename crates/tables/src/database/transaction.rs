@@ -12,7 +12,7 @@ pub(crate) mod authorship;
 mod change_type;
 mod client_copies;
 mod columns;
-mod commit;
+pub(super) mod commit;
 mod constraints;
 mod copies;
 mod copy_records;

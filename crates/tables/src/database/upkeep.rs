@@ -216,7 +216,10 @@ impl Upkeep<'_> {
         };
         let mut locator = Locator::new(self.snapshot.catalog(), self.snapshot, Default::default());
         locator.placing = crate::read::periods::Placing::Mend;
-        let location = locator.in_period(table, (key.row, row), row, location)?;
+        let mut location = locator.in_period(table, (key.row, row), row, location)?;
+        if wanted.is_none() {
+            location = locator.unless_it_can_wait(row, location)?;
+        }
         Ok(Some(location).filter(|it| wanted.is_some() || row.location() != Some(*it)))
     }
 

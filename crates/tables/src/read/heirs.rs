@@ -28,7 +28,7 @@
 //! So it does if the row that it follows is gone, and the key leads back to the scope where it was written.
 
 use siding_store::{
-    Cell, ColumnId, Document, Location, RowId, RowKey, ScopeId, ScopeSet, Store, WriteSet,
+    ColumnId, Document, Location, RowId, RowKey, ScopeId, ScopeSet, Store, WriteSet,
 };
 use siding_values::Result;
 
@@ -84,9 +84,17 @@ impl Link<'_> {
     }
 }
 
-/// Whether the cell records that its row has moved between scopes.
-fn is_move(cell: &Cell) -> bool {
-    siding_store::Link::of(cell).is_some()
+/// The scope in which a row was inserted.
+fn birthplace(row: &Document) -> Option<ScopeId> {
+    Some(Location::decode(row.value(ColumnId::LOCATION)?)?.scope)
+}
+
+/// Whether a row has lived only in the region of `scope`. To be carried from period to period is no move between those who hold it.
+fn has_kept_to_region(row: &Document, scope: ScopeId) -> bool {
+    let links = row.cells().iter().filter_map(siding_store::Link::of);
+    let mut lived_in = links.map(|it| it.target()).chain(row.scopes());
+    birthplace(row).is_some_and(|it| it.region() == scope.region())
+        && lived_in.all(|it| it.region() == scope.region())
 }
 
 /// An id that no row has, and that no tablet can give to one.
@@ -223,13 +231,16 @@ impl Snapshot {
         Ok(false)
     }
 
-    /// Whether a row was inserted in `scope` with the key that it has now, and has left since. Only a holder of the scope can
+    /// Whether a row was inserted in the region of `scope` with the key that it has now, and has left since. Only a holder of the scope can
     /// have done that, and the scope's orphans belonged to the row from then on.
     fn has_brought_key_from(&self, link: &Link, row: RowId, scope: ScopeId) -> Result<bool> {
-        if scope == ScopeId::GLOBAL || !row.is_born_in(scope) || self.has_written_key(link, row)? {
+        if scope == ScopeId::GLOBAL || self.has_written_key(link, row)? {
             return Ok(false);
         }
         let document = self.parent_document(link, row)?;
+        let Some(scope) = birthplace(&document).filter(|it| it.region() == scope.region()) else {
+            return Ok(false);
+        };
         let had_value = |column| {
             let mut there = document.cells().iter().filter(|it| it.scope == scope);
             there.any(|it| it.column == column && Some(&it.value[..]) == document.value(column))
@@ -354,7 +365,7 @@ impl Snapshot {
         for &row in rows {
             scopes.push(self.scope_of_parent(link, row)?);
         }
-        scopes.dedup();
+        scopes.dedup_by_key(|scope| scope.map(ScopeId::region));
         let [Some(scope)] = scopes[..] else {
             return Ok(Parent::Scattered);
         };
@@ -362,16 +373,14 @@ impl Snapshot {
         Ok(native.map_or(Parent::Ambiguous(scope), Parent::Row))
     }
 
-    /// Of these rows of one scope, the one that had the key first among those that have never
+    /// Of these rows of one region, the one that had the key first among those that have never
     /// lived in another. Only that scope's own nodes can have put a time on them.
     fn first_native(&self, link: &Link, rows: &[RowId]) -> Result<Option<RowId>> {
         let mut natives = Vec::new();
         for &row in rows {
             let document = self.parent_document(link, row)?;
             // A row that this transaction inserts has no document yet, and comes last.
-            let is_born_here = document.scope().is_none_or(|scope| row.is_born_in(scope));
-            let has_moved = document.cells().iter().any(is_move);
-            if is_born_here && !has_moved {
+            if (document.scope()).is_none_or(|scope| has_kept_to_region(&document, scope)) {
                 let columns = link.key_cells().chain([ColumnId::LOCATION]);
                 let cells = columns.filter_map(|column| document.cell(column));
                 let keyed_at = cells.map(|cell| cell.version.time.micros).max();

@@ -117,10 +117,28 @@ impl<'a> Locator<'a> {
             Some((_, time))
                 if is_repointed || version.change(table.columns[time].storage.cell).is_some() =>
             {
-                self.in_period(table, (id, version), seen, location)
+                let wanted = self.in_period(table, (id, version), seen, location)?;
+                self.unless_it_can_wait(seen, wanted)
             }
             _ => Ok(location),
         }
+    }
+
+    /// `wanted`, unless the row is only due later than its period, and that is open. The head office moves it before it closes that. So
+    /// a row moves once for each `keep`, however often its time is set.
+    pub fn unless_it_can_wait(&self, seen: &Document, wanted: Location) -> Result<Location> {
+        let (periods, stored) = (&self.snapshot.reader.periods, &self.snapshot.stored);
+        if let Some(present) = seen.location()
+            && present.parent == wanted.parent
+            && present.scope.region() == wanted.scope.region()
+            && present.scope.week() < wanted.scope.week()
+            && periods.is_period(stored, present.scope)?
+            && periods.is_period(stored, wanted.scope)?
+            && !periods.is_closed(stored, present.scope)?
+        {
+            return Ok(present);
+        }
+        Ok(wanted)
     }
 
     /// Takes a row that its scope rule puts at `location` to the period for its time.
@@ -136,11 +154,15 @@ impl<'a> Locator<'a> {
             return Ok(location);
         };
         let (periods, stored) = (&self.snapshot.reader.periods, &self.snapshot.stored);
-        if let Some(region) = seen
-            .scope()
-            .filter(|it| it.shares_region_with(location.scope))
+        // An earlier row waits in its region. But only a parent that has lived there can take it to another (`scope_under`).
+        if let Some(Location {
+            scope: region,
+            parent,
+        }) = seen.location()
+            && region.region() == location.scope.region()
             && !self.is_alone
             && !periods.is_period(stored, region)?
+            && (parent == location.parent || region == location.scope)
             && *(self.has_many_rows.entry(table.oid))
                 .or_insert_with(|| retention::has_many_rows(self.catalog, stored, table))
         {
@@ -478,7 +500,7 @@ impl<'a> Locator<'a> {
             let first = self.under(link.parent, parents[0])?.scope;
             parent = Parent::Ambiguous(first);
             for &other in &parents[1..] {
-                if self.under(link.parent, other)?.scope != first {
+                if self.under(link.parent, other)?.scope.region() != first.region() {
                     parent = Parent::Scattered;
                 }
             }

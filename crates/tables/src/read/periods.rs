@@ -50,6 +50,20 @@ impl Periods {
         self.progress.cut_off
     }
 
+    pub fn dropped(&self) -> Week {
+        self.progress.dropped
+    }
+
+    /// The region itself, if a member has held it.
+    pub fn region(&self) -> Option<ScopeId> {
+        self.progress.region
+    }
+
+    /// Whether `scope` is neither the region nor one of its periods, so that only full depots hold it. 0.7.0 could move a row there.
+    pub fn is_astray(&self, scope: ScopeId) -> bool {
+        self.region().is_some_and(|it| it != scope) && self.week_of(scope).is_none()
+    }
+
     pub fn is_closed(&self, scope: ScopeId) -> bool {
         self.week_of(scope)
             .is_some_and(|it| it <= self.progress.closed)

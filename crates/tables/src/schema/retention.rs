@@ -162,7 +162,15 @@ pub(crate) fn refers_to_aged(catalog: &Catalog, table: &Table) -> bool {
         .any(|it| may_outlast_parent(catalog, &it))
 }
 
-/// Whether a write to `table` can call for a row to be carried.
+/// Whether a write to a row of `table` can call for a carry, other than by its time or by a new foreign key.
+pub(crate) fn may_call_for_carrying(catalog: &Catalog, table: &Table, has_moved: bool) -> bool {
+    // The store does not keep such a child with its parent, although it has no rule any more.
+    let may_stray = |rule: &Retention| !rule.is_set && scopes::keys(table).next().is_some();
+    (table.retention.as_ref()).is_some_and(|rule| rule.unless.is_some() || may_stray(rule))
+        || (has_moved && (ages(catalog, table) || refers_to_aged(catalog, table)))
+}
+
+/// Whether the definition of `table` decides which rows must stay.
 pub(crate) fn bears_on_carrying(catalog: &Catalog, table: &Table) -> bool {
     table.retention.is_some() || refers_to_aged(catalog, table)
 }

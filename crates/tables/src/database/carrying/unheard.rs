@@ -1,65 +1,107 @@
-//! A tablet's part in carrying: the rows that the head office had not [heard](siding_members::Heard) of when it cut their periods off.
+//! A tablet's part in carrying: the writes that the head office had not [heard](siding_members::Heard) of when it cut periods off.
 //!
-//! The head office could not judge those, and may be down. So each tablet that has them does, before it lets the periods go. It judges no
+//! The head office could not judge by those, and may be down. So each tablet that has them does, before it lets the periods go. It judges no
 //! other row, since a mate may have closed that in a period which this tablet is no longer sent.
 
 use std::collections::BTreeSet;
 
-use siding_store::{ColumnId, Dot, NodeId, RowKey, ScopeId, Snapshot, Week, WriterId};
+use siding_store::{Dot, NodeId, RowKey, ScopeId, TableId, Week, WriterId};
 use siding_values::Result;
 
-use super::Carrier;
+use super::AgeingStep;
+use super::carrier::Carrier;
+use super::rows::Row;
 use crate::database::Database;
 use crate::errors::from_store;
+use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::Table;
+use crate::schema::retention;
 
 impl Database {
-    /// Carries those rows of the cut-off `periods` that must stay and that a node has inserted after the time which `heard` gives for it there.
+    /// Carries those rows of the cut-off `periods` that must stay by what a node has written after the time which `heard` gives for it
+    /// in a scope's region.
     pub fn carry_unheard(
         &self,
         periods: &BTreeSet<ScopeId>,
         heard: &dyn Fn(ScopeId, NodeId) -> u64,
     ) -> Result<()> {
-        for &period in periods {
-            let snapshot = self.background_snapshot();
-            let inserted = unheard_inserts(&snapshot.stored, period, heard).map_err(from_store)?;
-            if !inserted.is_empty()
-                && let Some(mut carrier) = Carrier::on_any_node(self.store(), &snapshot)?
-            {
-                // The tablet's clock says nothing of what leaves, and the cut-off may be in a batch that is held back.
-                let of_region = periods.iter().filter(|it| it.shares_region_with(period));
-                carrier.cut_off = of_region.map(|it| it.week()).fold(period.week(), Week::max);
-                carrier.last_leaving = carrier.cut_off;
-                carrier.judge(inserted)?;
-                carrier.commit(self.store())?;
+        let (store, snapshot) = (self.store(), self.background_snapshot());
+        let catalog = snapshot.catalog();
+        // The cut-off may be in a batch that is held back.
+        let mut step = AgeingStep::default();
+        for period in periods {
+            let last = step.regions.entry(period.region()).or_default();
+            *last = period.week().max(*last);
+        }
+        let Some(mut carrier) = Carrier::new(store, &snapshot, &step)? else {
+            return Ok(());
+        };
+        // The tablet's clock says nothing of what leaves.
+        carrier.closing = Week(0);
+
+        let tables = |test: &dyn Fn(&Table) -> bool| {
+            let tables = catalog.tables().filter(|it| test(it));
+            Vec::from_iter(tables.map(|it| TableId(it.oid)))
+        };
+        let ageing = tables(&|it| retention::ages(catalog, it));
+        let referring = tables(&|it| retention::refers_to_aged(catalog, it));
+        let scopes = snapshot.stored.scopes().map_err(from_store)?;
+        if !scopes.iter().any(|it| periods.contains(it)) {
+            return Ok(());
+        }
+        for scope in scopes {
+            let mut rows = BTreeSet::new();
+            if periods.contains(&scope) {
+                let since = |node| heard(scope, node);
+                for_each_written(&snapshot, (scope, &ageing), since, |row| {
+                    rows.insert(row.key);
+                    Ok(())
+                })?;
+                carrier.judge(rows)?;
+            } else if step.regions.contains_key(&scope.region()) && !referring.is_empty() {
+                // A crew's week is large, so each tablet sees to its own references.
+                let since = |node| match node == store.node() {
+                    true => heard(scope, node),
+                    false => u64::MAX,
+                };
+                for_each_written(&snapshot, (scope, &referring), since, |row| {
+                    carrier.keep_what_it_refers_to(&row)
+                })?;
             }
         }
-        Ok(())
+        carrier.commit(store).map(drop)
     }
 }
 
-fn unheard_inserts(
-    stored: &Snapshot,
-    period: ScopeId,
-    heard: &dyn Fn(ScopeId, NodeId) -> u64,
-) -> siding_store::Result<BTreeSet<RowKey>> {
-    let mut inserted = BTreeSet::new();
-    for head in stored.heads(period, WriterId::MIN..=WriterId::MAX) {
-        let (writer, head) = head?;
-        let until = heard(period, head.origin.node);
-        if head.latest <= until {
+/// Calls `visit` for the rows of `tables` that a node has written in `scope` after the time which `since` gives for it.
+fn for_each_written<'a>(
+    snapshot: &'a Snapshot,
+    (scope, tables): (ScopeId, &[TableId]),
+    since: impl Fn(NodeId) -> u64,
+    mut visit: impl FnMut(Row<'a>) -> Result<()>,
+) -> Result<()> {
+    let stored = &snapshot.stored;
+    for head in stored.heads(scope, WriterId::MIN..=WriterId::MAX) {
+        let (writer, head) = head.map_err(from_store)?;
+        let since = since(head.origin.node);
+        if head.latest <= since {
             continue;
         }
-        for item in stored.item_keys(
-            period,
-            Dot::new(writer, 1)..=Dot::new(writer, head.position),
-        ) {
-            let (place, key) = item?;
-            let row = stored.document(key)?;
-            let root = row.cell(ColumnId::LOCATION);
-            if root.is_some_and(|it| it.place == place && it.version.time.micros > until) {
-                inserted.insert(key);
-            }
+        let mut keys = Vec::<RowKey>::new();
+        let lane = Dot::new(writer, 1)..=Dot::new(writer, head.position);
+        for item in stored.item_keys(scope, lane) {
+            let (_, key) = item.map_err(from_store)?;
+            keys.extend(tables.contains(&key.table).then_some(key));
         }
+        keys.sort_unstable();
+        keys.dedup();
+        Row::read_each(snapshot, &keys, |row| {
+            let mut cells = row.document.all_cells_in(scope);
+            let is_unheard =
+                cells.any(|it| it.place.writer == writer && it.version.time.micros > since);
+            drop(cells);
+            if is_unheard { visit(row) } else { Ok(()) }
+        })?;
     }
-    Ok(inserted)
+    Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use siding_store::ScopeId;
+use siding_store::{RowKey, ScopeId, Week};
 use siding_values::{Error, Result, Value, error};
 
 use super::Transaction;
@@ -12,9 +12,10 @@ use crate::database::locks::{TableLock, Wait};
 use crate::errors::{from_members, from_store};
 use crate::read::periods::Placing;
 use crate::schema::catalog::{Column, Definition, Oid, Table, TableDefinition, mentions_column};
-use crate::schema::retention::{Retention, ages, has_many_rows, may_be_kept};
+use crate::schema::keys::Reference;
+use crate::schema::retention::{Retention, ages, due_of, has_many_rows, may_be_kept};
 use crate::schema::row_version::RowVersion;
-use crate::schema::scopes::{self, lineage};
+use crate::schema::scopes::{self, DEPTH_MAX, lineage};
 
 impl Transaction {
     /// Gives a table a rule. The commit takes the rows that it has to their periods, unless they are [many](has_many_rows).
@@ -127,7 +128,8 @@ impl Transaction {
         if period.is_none()
             && let Some(parent) = scopes::key_for(table, values).and_then(|it| it.foreign_key())
         {
-            self.require_open_period(parent.parent, scope, || {
+            let find_parent = || self.scope_parent_of(table, values);
+            self.require_open_period((parent.parent, scope), find_parent, || {
                 format!("add to table \"{}\" a child of a row", table.name)
             })?;
         }
@@ -153,7 +155,8 @@ impl Transaction {
         if version.base.is_some()
             && let Some(scope) = version.seen()?.scope()
         {
-            self.require_open_period(table.oid, scope, || {
+            let find_row = || Ok(Some(table.key(change.row)));
+            self.require_open_period((table.oid, scope), find_row, || {
                 format!("update a row of table \"{}\"", table.name)
             })?;
         }
@@ -167,11 +170,39 @@ impl Transaction {
         Ok(())
     }
 
+    fn scope_parent_of(&self, table: &Table, values: &[Value]) -> Result<Option<RowKey>> {
+        let (catalog, mut key) = (self.catalog(), Vec::new());
+        let link = scopes::key_for(table, values).and_then(|it| catalog.link(it));
+        let Some(link) = link.filter(|it| it.parent_key(values, &mut key) == Reference::Key) else {
+            return Ok(None);
+        };
+        let parent = self.latest().parent(&link, &key)?;
+        Ok(parent.map(|it| link.parent.key(it)))
+    }
+
+    /// Whether a row, or the ancestor that it leaves with, is too young for its closed `period`. Its time may have been set after the
+    /// head office looked, or the head office's clock may be ahead.
+    fn is_young(&self, mut key: RowKey, period: ScopeId) -> Result<bool> {
+        let (catalog, stored) = (self.catalog(), self.stored());
+        let now = (self.database().store().options().clock)() / 1_000_000;
+        let closed = period.week().min(Week::of(now as i64).plus(1));
+        for _ in 0..DEPTH_MAX {
+            let row = stored.document(key).map_err(from_store)?;
+            let table = catalog.table(key.table.0);
+            let due = table.and_then(|it| due_of(it, key.row, &row));
+            match (due, row.location().and_then(|it| it.parent)) {
+                (None, Some(parent)) => key = parent,
+                _ => return Ok(due > Some(closed)),
+            }
+        }
+        Ok(false)
+    }
+
     /// For a write to, or under, a row of `table` in `scope`.
     fn require_open_period(
         &self,
-        table: Oid,
-        scope: ScopeId,
+        (table, scope): (Oid, ScopeId),
+        find_row: impl FnOnce() -> Result<Option<RowKey>>,
         what: impl FnOnce() -> String,
     ) -> Result<()> {
         let stored = self.stored();
@@ -193,7 +224,10 @@ impl Transaction {
         if own.is_none_or(|it| it.role().is_depot() || it.scopes.holdings().contains(scope)) {
             return Ok(());
         }
-        Err(leaving_error(&what()))
+        match find_row()? {
+            Some(row) if self.is_young(row, scope)? => Ok(()),
+            _ => Err(leaving_error(&what())),
+        }
     }
 
     /// A period can leave between a statement and its commit. The store takes that for a lack of rights.

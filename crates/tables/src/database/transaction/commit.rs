@@ -678,7 +678,7 @@ impl Transaction {
 }
 
 /// Takes the cells out of a row that no query shows as they were written.
-pub(super) fn take_listed_values(catalog: &Catalog, key: RowKey, row: &mut Document) -> Vec<Cell> {
+pub(crate) fn take_listed_values(catalog: &Catalog, key: RowKey, row: &mut Document) -> Vec<Cell> {
     let listed = flaws::listed_cells(catalog, key, row);
     let cells = std::mem::take(row).into_cells().into_iter();
     let (taken, rest) = cells.partition(|cell| listed.contains(&cell.column));
