@@ -112,6 +112,11 @@ def moved_row_stays_in_its_new_region_if_a_late_edit_changes_its_time(f):
     late_edit_of_a_moved_row_without_the_head_office(f, "note = 'worse', seen_at = now()")
 
 
+@case("wrong", "RECORD-2")
+def moved_row_stays_in_its_new_region_if_a_late_edit_backdates_it(f):
+    late_edit_of_a_moved_row_without_the_head_office(f, "note = 'worse', seen_at = now() - interval '50 days'")
+
+
 @case("held")
 def moved_row_stays_in_its_new_region_if_a_late_edit_leaves_its_time(f):
     late_edit_of_a_moved_row_without_the_head_office(f, "note = 'worse'")

@@ -1,7 +1,7 @@
 """Periods that a node has dropped, and regions that come back."""
 
 from cases_ageing_depots import region
-from rig import Profile, answer, case, connect, errors, now, until
+from rig import Profile, answer, case, connect, errors, expected_failure, now, until
 from steps_ageing import ROWS, RULES, SCHEMA, Calendar, work
 from steps_sync import back_up, comes_to, leave
 
@@ -121,3 +121,23 @@ def a_revoked_tablets_late_edit_of_a_row_that_a_mate_reopened_stops_no_query(f):
 @case("held")
 def a_revoked_tablets_late_edit_of_a_row_that_was_always_open_stops_no_query(f):
     rejoins_with_an_edit_in_a_dropped_period(f, lambda office, near: office.rows("SELECT siding.set_retention('visits', interval '21 days', 'at', unless => 'id = 1')"))
+
+
+@expected_failure
+@case("stuck", "REST-10")
+def a_tablet_that_has_met_an_overdue_mate_goes_on_receiving_from_its_depot(f):
+    """It has dropped the period in which the mate has half of a transaction. A row then comes back from that period."""
+    clock = Calendar(f)
+    office = clock.office(*SCHEMA, *RULES, work(2))
+    overdue = clock.add("overdue", [office], (3,), listens=True)
+    tablet = clock.add("tablet", [office, overdue], (3,))
+    f.settle()
+    overdue.cut(), tablet.links["overdue"].cut()
+    overdue.rows(work(1))
+    for days in 35, 14:
+        clock.pass_days(days)
+        clock.age(office, tablet)
+    tablet.links["overdue"].heal(), tablet.rows("SELECT siding.sync_now()")
+    comes_to(f, "set-up", tablet, "SELECT note FROM assets", [("1",)])
+    office.rows("UPDATE visits SET at = now(); UPDATE assets SET note = 'reopened' WHERE id = 4")
+    comes_to(f, "receives", tablet, "SELECT id FROM visits", [("2",)], 20)

@@ -1,6 +1,7 @@
 """Open work that the head office had not seen when it cut the period off."""
 from cases_ageing_open_work import ROWS, RULES, SCHEMA, work
-from rig import answer, case, until
+from link import LAN, Link
+from rig import answer, case, expected_failure, until
 from steps_ageing import Calendar
 from steps_sync import comes_to, leave
 
@@ -106,3 +107,59 @@ def open_work_stays_that_only_a_regional_depot_had_at_the_cut_off(f):
         f.expect(not until(lambda node=node: answer(node, ROWS) != [("1", "1", "", "1", "1")], 2, 0.01), f"stays: {node.name} has {answer(node, ROWS)}")
     east.heal(), west.heal()
     all_agree(f, office, east, tablet, mate, rows=("1", "1", "", "1", "1"))
+
+
+@case("wrong", "EXCUSE-4")
+def work_that_was_reopened_offline_stays_while_the_head_office_is_down(f):
+    office, *others = go_away(f, [work(1)], ["UPDATE defects SET closed_at = NULL", work(3)])
+    office.stop()
+    returns(f, others[1], keeps=[1])
+    all_agree(f, office, *others, rows=("19", "19", "9", "19", "19"))
+
+
+@case("wrong", "EXCUSE-4")
+def work_that_was_referred_to_offline_stays_while_the_head_office_is_down(f):
+    office, *others = go_away(f, [work(1)], ["INSERT INTO bans VALUES (2, 3, 1)", work(3)])
+    office.stop()
+    returns(f, others[1], keeps=[1])
+    all_agree(f, office, *others, rows=("19", "19", "9", "19", "19"))
+
+
+@case("held")
+def a_row_whose_time_was_set_offline_stays_while_the_head_office_is_down(f):
+    office, east, tablet, mate = go_away(f, [work(1)], ["UPDATE defects SET at = now() + interval '40 days'", work(3)])
+    office.stop()
+    returns(f, tablet, keeps=[1])
+    f.expect(tablet.state("UPDATE defects SET note = 'young' WHERE id = 1") is None, "writable: it is refused")
+    all_agree(f, office, east, tablet, mate, rows=("19", "19", "9", "19", "19"))
+
+
+def delivers_late_edits_to_a_lone_depot(f):
+    """Its regional depot is cut off from the head office, so the edits are not safe."""
+    office, east, tablet, mate = go_away(f, [work(1)], ["UPDATE defects SET note = 'late'"])
+    east.cut()
+    tablet.heal(), tablet.stop(), tablet.start()
+    comes_to(f, "set-up", east, "SELECT note FROM defects WHERE id = 1", [("late",)])
+    comes_to(f, "set-up", tablet, "SELECT id FROM defects WHERE id = 9", [("9",)])
+    tablet.rows("SELECT siding.age_now()")
+    f.require(tablet.one("SELECT siding.is_safe()") is False, "set-up: the edit is safe")
+    return office, east, tablet, mate
+
+
+@case("held")
+def a_tablet_keeps_its_late_edits_of_aged_rows_until_they_are_safe(f):
+    office, east, tablet, mate = delivers_late_edits_to_a_lone_depot(f)
+    for node in east, mate:
+        node.kill()
+        f.nodes.remove(node)
+    tablet.stop()
+    tablet.links = {"office": Link(f.emu, office.sync_port, LAN)}
+    tablet.start()
+    comes_to(f, "delivered again", office, "SELECT note FROM defects WHERE id = 1", [("late",)], 60)
+
+
+@expected_failure
+@case("promise", "SEASON-101")
+def a_tablet_shows_its_late_edits_of_aged_rows_until_they_are_safe(f):
+    _, _, tablet, _ = delivers_late_edits_to_a_lone_depot(f)
+    f.expect(answer(tablet, "SELECT note FROM defects WHERE id = 1") == [("late",)], "shown: the tablet hides the row")

@@ -82,7 +82,7 @@ pub(super) struct Carrier<'a> {
 }
 
 impl<'a> Carrier<'a> {
-    /// `None` if nothing ages, or this node is no full depot.
+    /// `None` if no table has ever aged, or this node is no full depot.
     pub fn on_full_depot(
         store: &Store,
         snapshot: &'a Snapshot,
@@ -100,9 +100,6 @@ impl<'a> Carrier<'a> {
         step: &'a AgeingStep,
     ) -> Result<Option<Self>> {
         let (stored, catalog) = (&snapshot.stored, snapshot.catalog());
-        if catalog.tables().all(|it| it.retention.is_none()) {
-            return Ok(None);
-        }
         let Some(calendar) = Roster::new(stored).calendar().map_err(from_members)? else {
             return Ok(None);
         };
@@ -267,12 +264,7 @@ impl<'a> Carrier<'a> {
         }
         match row.due() {
             Some(due) => self.keep_if_young(row, stay, due)?,
-            // Its time is NULL, and it has no parent to leave with.
-            None if row.table.retention_rule().is_some()
-                && scopes::keys(row.table).next().is_none() =>
-            {
-                self.keep(row.key, NEVER)?;
-            }
+            None if row.never_leaves(self.snapshot.catalog()) => self.keep(row.key, NEVER)?,
             None => self.note_if_stray(row)?,
         }
         if self.exceptions.hold_for(self.snapshot, row)? {

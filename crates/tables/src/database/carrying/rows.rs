@@ -68,6 +68,14 @@ impl<'a> Row<'a> {
         retention::due_of(self.table, self.key.row, &self.document)
     }
 
+    /// For a row with no time: whether it has no scope parent to leave with either, and its rule was not unset.
+    pub fn never_leaves(&self, catalog: &Catalog) -> bool {
+        match self.table.retention_rule() {
+            Some(_) => scopes::keys(self.table).next().is_none(),
+            None => !retention::ages(catalog, self.table),
+        }
+    }
+
     /// Whether the store keeps it in the very scope of the parent that its location names.
     pub fn is_follower(&self) -> bool {
         self.table.retention.is_none()

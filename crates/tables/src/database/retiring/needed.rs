@@ -96,8 +96,7 @@ impl Needed {
             return Ok(true);
         }
         // Only its period tells the age of an orphan, or of a row whose rule was unset.
-        let never_leaves = has_rule && scopes::keys(row.table).next().is_none();
-        Ok(ages(catalog, row.table) && !never_leaves && is_surely_in_period(snapshot, row)?)
+        Ok(!row.never_leaves(catalog) && is_surely_in_period(snapshot, row)?)
     }
 
     /// Keeps these rows, all that they refer to, and their children that have no time of their own.
