@@ -136,7 +136,9 @@ def a_tablet_that_has_met_an_overdue_mate_goes_on_receiving_from_its_depot(f):
     overdue.rows(work(1))
     for days in 35, 14:
         clock.pass_days(days)
-        clock.age(office, tablet)
+        for _ in range(2):
+            clock.age(office)
+            tablet.sync(2), tablet.rows("SELECT siding.age_now()")
     tablet.links["overdue"].heal(), tablet.rows("SELECT siding.sync_now()")
     comes_to(f, "set-up", tablet, "SELECT note FROM assets", [("1",)])
     office.rows("UPDATE visits SET at = now(); UPDATE assets SET note = 'reopened' WHERE id = 4")

@@ -116,7 +116,7 @@ def earlier_rows_leave_with_their_values_once_every_tablet_has_answered(f):
 
     # What had to stay goes with a later call, or with its period.
     early.rows("UPDATE defects SET is_open = false")
-    for days in 35, 7, 16 * 7, 14:
+    for days in 16 * 7, 14, 14, 7:
         clock.pass_days(days)
         clock.age(office, early, late, other)
     comes_to(f, "closed later", early, SHOWN, [(None, "0", None)])

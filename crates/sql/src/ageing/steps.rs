@@ -65,7 +65,11 @@ impl Pass<'_> {
             if let Some(next) = progress.closing(outlook.now) {
                 let periods = outlook.periods(region, progress.closed, next.closed);
                 if self.is_safe(Holders::Tablets, &periods)? {
-                    database.carry_from(&periods, &AgeingStep::default())?;
+                    let step = AgeingStep {
+                        closing: next.closed,
+                        ..AgeingStep::default()
+                    };
+                    database.carry_from(&periods, &step)?;
                     progress = next;
                 } else {
                     self.waits.on_tablets.insert(region);
@@ -140,6 +144,8 @@ impl Pass<'_> {
         let regions = self.regions.iter();
         AgeingStep {
             holders,
+            // What this pass has closed is not stated yet.
+            closing: Week::of(self.outlook.now).plus(1),
             regions: (regions.map(|it| (it.0.region(), self.gone(holders, it.1)))).collect(),
             others: self.usual.cut_off,
         }

@@ -94,6 +94,16 @@ pub struct WriteSet {
     pub(crate) cells: u64,
 }
 
+/// Has the move among `cells` beat the location of `seen`, and no other.
+fn weaken_move(seen: &Document, cells: &mut [Cell]) {
+    let replaced = seen.location_cell().expect("a row that moves is somewhere");
+    for cell in cells {
+        if cell.column == ColumnId::RELOCATION {
+            cell.version = replaced.version.converted();
+        }
+    }
+}
+
 impl WriteSet {
     pub(crate) fn new(
         shared: Arc<Shared>,
@@ -294,16 +304,12 @@ impl WriteSet {
         seen: &Document,
         location: Location,
     ) -> Result<()> {
-        let Some(replaced) = seen.location_cell() else {
+        if seen.location_cell().is_none() {
             return Ok(());
-        };
+        }
         let row = (seen, Document::EMPTY);
         let mut cells = self.cells_of_update::<&[u8]>(key, row, location, [], &|_, _| false)?;
-        for cell in &mut cells {
-            if cell.column == ColumnId::RELOCATION {
-                cell.version = replaced.version.converted();
-            }
-        }
+        weaken_move(seen, &mut cells);
         self.add(key, Document::from_cells(cells))
     }
 
@@ -329,15 +335,7 @@ impl WriteSet {
                 );
                 ColumnId::LOCATION
             };
-            let mut cell = self.cell(seen, location.scope, column, location.encode());
-            // To change a row's period says nothing of its region or its parent, so it must not beat a write that does.
-            if let Some((replaced, previous)) = seen.location_cell().zip(previous)
-                && previous.parent == location.parent
-                && previous.scope.region() == location.scope.region()
-            {
-                cell.version = replaced.version.converted();
-            }
-            cells.push(cell);
+            cells.push(self.cell(seen, location.scope, column, location.encode()));
             if let Some(parent) = location.parent {
                 self.refer_to(parent);
             }
@@ -399,6 +397,12 @@ impl WriteSet {
                 seen,
                 location.scope,
             ));
+            // To change a row's period says nothing of its region or its parent, so it must not beat a write that does.
+            if (previous.scope.region(), previous.parent)
+                == (location.scope.region(), location.parent)
+            {
+                weaken_move(seen, &mut cells);
+            }
         }
         // Its children are read even if it only changes its parent within one scope.
         let is_relocated = previous.is_some_and(|previous| previous != location);

@@ -5,7 +5,7 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use siding_store::{Doubt, ScopeId, ScopeSet, Seq};
+use siding_store::{Doubt, Head, ScopeId, ScopeSet, Seq};
 
 use crate::apply::readiness::{Group, catalog_of};
 use crate::authority::Authority;
@@ -53,9 +53,10 @@ impl<'a> Doubter<'a> {
             }
         }
         for suspects in [others, theirs] {
-            for doubt in &doubts {
-                let culprits = suspects.iter().filter(|it| brings(it, doubt).is_some());
-                blamed.extend(culprits.map(|it| (it.id, Blocker::Move(*doubt))));
+            for suspect in suspects.into_iter().filter(|_| !doubts.is_empty()) {
+                let heads = Heads::of(suspect);
+                let brought = doubts.iter().rfind(|doubt| heads.bring(doubt).is_some());
+                blamed.extend(brought.map(|doubt| (suspect.id, Blocker::Move(*doubt))));
             }
             if !blamed.is_empty() {
                 return blamed;
@@ -82,8 +83,9 @@ impl<'a> Doubter<'a> {
         transfers: &[&Transfer],
         scopes: &ScopeSet,
     ) -> Vec<(Doubt, ScopeId)> {
+        let heads = LazyCell::new(|| Vec::from_iter(transfers.iter().map(|it| Heads::of(it))));
         let blame = |doubt: Doubt| {
-            let scope = transfers.iter().find_map(|it| brings(it, &doubt));
+            let scope = heads.iter().find_map(|it| it.bring(&doubt));
             (doubt, scope.unwrap_or(doubt.named_in))
         };
         let foretold = self.doubts(transfers, scopes).into_iter().map(blame);
@@ -105,12 +107,13 @@ impl<'a> Doubter<'a> {
             return doubts;
         }
         if self.authority.may_be_in_doubt(&self.view.borders.node()) {
+            let heads = Vec::from_iter(transfers.iter().map(|it| Heads::of(it)));
             // What it has handed over puts no table in doubt, so it waits for that as a tablet does.
             doubts.retain(|doubt| {
                 doubt.arrival.is_none()
                     || doubt.is_handed_over
                     || is_of_a_stray_part(doubt, transfers)
-                    || is_from_a_dropped_period(doubt, transfers, scopes)
+                    || is_from_a_dropped_period(doubt, &heads, scopes)
             });
         }
         // A depot that has released a position clears it if some head depends on it. None does on what this node has handed over.
@@ -138,22 +141,42 @@ fn is_of_a_stray_part(doubt: &Doubt, transfers: &[&Transfer]) -> bool {
 /// Whether no depot has applied what brings `doubt`, about a period that this depot has dropped. Only a tablet that was revoked or
 /// restored can have written there, and it must not stop the queries of every region while the head office is down. A depot that holds
 /// its batch back passes that on, and then vouches for nothing.
-fn is_from_a_dropped_period(doubt: &Doubt, transfers: &[&Transfer], scopes: &ScopeSet) -> bool {
-    let mut bringers = transfers
-        .iter()
-        .filter(|it| brings(it, doubt).is_some())
-        .peekable();
+fn is_from_a_dropped_period(doubt: &Doubt, transfers: &[Heads], scopes: &ScopeSet) -> bool {
+    let bringers = transfers.iter().filter(|it| it.bring(doubt).is_some());
+    let mut bringers = bringers.map(|it| it.transfer).peekable();
     !scopes.contains(doubt.from)
         && scopes.has_region_of(doubt.from)
         && bringers.peek().is_some()
         && bringers.all(|it| !it.is_from_depot || it.manifest.is_passed_on())
 }
 
-/// The scope of a head of `transfer` that brings one side of `doubt`.
-fn brings(transfer: &Transfer, doubt: &Doubt) -> Option<ScopeId> {
-    let mut heads = transfer.requirements.across_scopes.iter();
-    let found = heads.find(|it| doubt.is_named_by(it.0, &it.1) || doubt.arrives_with(it.0, &it.1));
-    found.map(|it| it.0.0)
+/// Those of a transfer's heads that say anything of other scopes, by their own. With many periods, there are thousands of doubts too.
+struct Heads<'a> {
+    transfer: &'a Transfer,
+    by_scope: BTreeMap<ScopeId, Vec<&'a (Lane, Head)>>,
+}
+
+impl<'a> Heads<'a> {
+    fn of(transfer: &'a Transfer) -> Self {
+        let mut by_scope = BTreeMap::<_, Vec<_>>::new();
+        for head in &transfer.requirements.across_scopes {
+            by_scope.entry(head.0.0).or_default().push(&**head);
+        }
+        Self { transfer, by_scope }
+    }
+
+    /// The scope of one that brings a side of `doubt`.
+    fn bring(&self, doubt: &Doubt) -> Option<ScopeId> {
+        // If both do, it is the first.
+        let mut scopes = [doubt.named_in, doubt.to];
+        scopes.sort_unstable();
+        scopes.into_iter().find(|scope| {
+            let mut heads = self.by_scope.get(scope).into_iter().flatten();
+            heads.any(|(lane, head)| {
+                doubt.is_named_by(*lane, head) || doubt.arrives_with(*lane, head)
+            })
+        })
+    }
 }
 
 /// The transfers in `group` that have nothing more than `batches`, which may have left out what these bring.

@@ -46,6 +46,8 @@ pub enum Holders {
 #[derive(Clone, Debug, Default)]
 pub struct AgeingStep {
     pub holders: Holders,
+    /// The last period that is to be closed.
+    pub closing: Week,
     /// The last period of each region that they are to be without.
     pub regions: BTreeMap<RegionId, Week>,
     /// The same for all other regions.
@@ -64,7 +66,7 @@ impl Database {
     /// Carries the rows of these `periods` that must stay.
     pub fn carry_from(&self, periods: &[ScopeId], step: &AgeingStep) -> Result<Judgement> {
         let snapshot = self.background_snapshot();
-        let Some(mut carrier) = Carrier::on_full_depot(self.store(), &snapshot, step)? else {
+        let Some(mut carrier) = Carrier::on_full_depot(&snapshot, step)? else {
             return Ok(Judgement::default());
         };
         for &period in periods {
@@ -77,7 +79,7 @@ impl Database {
     pub fn carry_by_new_rules(&self) -> Result<()> {
         let (store, snapshot) = (self.store(), self.background_snapshot());
         let step = AgeingStep::default();
-        let Some(mut carrier) = Carrier::on_full_depot(store, &snapshot, &step)? else {
+        let Some(mut carrier) = Carrier::on_full_depot(&snapshot, &step)? else {
             return Ok(());
         };
         let catalog = snapshot.catalog();
@@ -123,7 +125,7 @@ impl Database {
 /// Carries the rows that must stay because of the writes which `pages` tell of.
 pub(super) fn carry_noted(store: &Store, snapshot: &Snapshot, pages: &[NotePage]) -> Result<()> {
     let step = AgeingStep::default();
-    let Some(mut carrier) = Carrier::on_full_depot(store, snapshot, &step)? else {
+    let Some(mut carrier) = Carrier::on_full_depot(snapshot, &step)? else {
         return Ok(());
     };
     let (catalog, mut moved) = (snapshot.catalog(), BTreeSet::new());
@@ -187,7 +189,7 @@ pub(super) fn carry_noted(store: &Store, snapshot: &Snapshot, pages: &[NotePage]
 /// Carries the rows of `call` that must stay.
 pub(super) fn carry_listed(store: &Store, snapshot: &Snapshot, call: &Call) -> Result<()> {
     let step = AgeingStep::default();
-    let Some(mut carrier) = Carrier::on_full_depot(store, snapshot, &step)? else {
+    let Some(mut carrier) = Carrier::on_full_depot(snapshot, &step)? else {
         return Ok(());
     };
     carrier.judge_listed(call)?;
@@ -195,13 +197,9 @@ pub(super) fn carry_listed(store: &Store, snapshot: &Snapshot, call: &Call) -> R
 }
 
 /// The leaders that would have to be carried if `call` were made.
-pub(super) fn needed_among(
-    store: &Store,
-    snapshot: &Snapshot,
-    call: Call,
-) -> Result<BTreeSet<RowKey>> {
+pub(super) fn needed_among(snapshot: &Snapshot, call: Call) -> Result<BTreeSet<RowKey>> {
     let (call, step) = (Arc::new(call), AgeingStep::default());
-    let Some(mut carrier) = Carrier::on_full_depot(store, snapshot, &step)? else {
+    let Some(mut carrier) = Carrier::on_full_depot(snapshot, &step)? else {
         return Ok(call.leaders(&snapshot.stored)?.collect());
     };
     carrier.calls.push(Arc::clone(&call));

@@ -100,7 +100,7 @@ impl Database {
         let has_all = leaders.len() < LEADERS_IN_A_CALL;
         if !leaders.is_empty() {
             let trial = Call::new(store, region.scope, terms, &leaders);
-            let needed = needed_among(store, &snapshot, trial)?;
+            let needed = needed_among(&snapshot, trial)?;
             leaders.retain(|it| !needed.contains(it));
         }
         if !leaders.is_empty() {

@@ -91,7 +91,6 @@ impl Database {
         let is_unchanged =
             heads(&stored).map_err(from_store)? == heads(archived).map_err(from_store)?;
         let (mut draft, mut count) = (store.draft(&stored), 0);
-        draft.skip_gate();
         // No lock keeps a merge from bringing a row that refers to these, and that must be listed.
         draft.keep_notes();
         for item in stored.item_keys(period, Dot::MIN..=Dot::MAX) {

@@ -50,6 +50,10 @@ impl Periods {
         self.progress.cut_off
     }
 
+    pub fn closed(&self) -> Week {
+        self.progress.closed
+    }
+
     pub fn dropped(&self) -> Week {
         self.progress.dropped
     }

@@ -41,6 +41,8 @@ struct Stay {
     gone: Week,
     /// The same without that step.
     gone_already: Week,
+    /// Those up to this one have left, or are closed and so do next.
+    leaving: Week,
     /// The call that lists it, if it is an earlier row. It leaves when that is answered, which may take any time.
     call: Option<RowId>,
 }
@@ -50,11 +52,31 @@ impl Stay {
         week: NEVER,
         gone: Week(0),
         gone_already: Week(0),
+        leaving: Week(0),
         call: None,
     };
 
     fn has_left(self) -> bool {
         self.week <= self.gone
+    }
+
+    /// Whether it ends soon, or has.
+    fn is_ending(self) -> bool {
+        self.week <= self.leaving
+    }
+
+    /// Whether a row that is held for `other` must be carried for the sake of one that is held for this.
+    fn outlasts(self, other: Self) -> bool {
+        if !other.is_ending() {
+            false
+        } else if self.call.is_some() {
+            self.call != other.call
+        } else if self.has_left() {
+            false
+        } else {
+            // Periods that were overdue for closing may yet leave together. If they do not, the cut-off finds the row again.
+            other.has_left() || (other.week < self.week && self.week >= other.leaving)
+        }
     }
 }
 
@@ -62,8 +84,6 @@ impl Stay {
 pub(super) struct Carrier<'a> {
     snapshot: &'a Snapshot,
     step: &'a AgeingStep,
-    /// The last period that is closed or due to be. That goes by the clock, so no write slips in between a carry and the closing.
-    pub closing: Week,
     /// This week, if the calendar is known to have run ahead of it.
     pub true_week: Option<Week>,
     /// The foreign keys to rows that age, but for those that give a scope.
@@ -83,36 +103,28 @@ pub(super) struct Carrier<'a> {
 
 impl<'a> Carrier<'a> {
     /// `None` if no table has ever aged, or this node is no full depot.
-    pub fn on_full_depot(
-        store: &Store,
-        snapshot: &'a Snapshot,
-        step: &'a AgeingStep,
-    ) -> Result<Option<Self>> {
+    pub fn on_full_depot(snapshot: &'a Snapshot, step: &'a AgeingStep) -> Result<Option<Self>> {
         if *snapshot.stored.holdings() != ScopeSet::Everything {
             return Ok(None);
         }
-        Self::new(store, snapshot, step)
+        Self::new(snapshot, step)
     }
 
-    pub fn new(
-        store: &Store,
-        snapshot: &'a Snapshot,
-        step: &'a AgeingStep,
-    ) -> Result<Option<Self>> {
+    pub fn new(snapshot: &'a Snapshot, step: &'a AgeingStep) -> Result<Option<Self>> {
         let (stored, catalog) = (&snapshot.stored, snapshot.catalog());
-        let Some(calendar) = Roster::new(stored).calendar().map_err(from_members)? else {
+        if Roster::new(stored)
+            .calendar()
+            .map_err(from_members)?
+            .is_none()
+        {
             return Ok(None);
-        };
-        let due = Week::of(((store.options().clock)() / 1_000_000) as i64).plus(1);
-        // A period to carry to must be open, even if the head office has long been down.
-        let latest = Week(calendar.last_opened().0.saturating_sub(QUARTER + 2));
+        }
         let keys = catalog.tables().flat_map(|it| &it.constraints);
         let mut links = Vec::from_iter(keys.filter_map(|it| catalog.link(it)));
         links.retain(|it| !it.decides_scope() && retention::may_outlast_parent(catalog, it));
         Ok(Some(Self {
             snapshot,
             step,
-            closing: due.min(latest),
             true_week: None,
             links,
             calls: calls(stored)?,
@@ -136,14 +148,22 @@ impl<'a> Carrier<'a> {
             Holders::RegionalDepots => periods.dropped(),
         };
         let planned = self.step.regions.get(&scope.region());
+        let gone = gone_already.max(*planned.unwrap_or(&self.step.others));
+        // A tablet leaves closed periods to the head office.
+        let heeds_closings = self.step.holders == Holders::Tablets
+            && *self.snapshot.stored.holdings() == ScopeSet::Everything;
         Ok(Stay {
             week: match periods.week_of(scope) {
                 Some(week) => week,
                 None if periods.is_astray(scope) => Week(0),
                 None => NEVER,
             },
-            gone: gone_already.max(*planned.unwrap_or(&self.step.others)),
+            gone,
             gone_already,
+            leaving: match heeds_closings {
+                true => gone.max(periods.closed()).max(self.step.closing),
+                false => gone,
+            },
             call: None,
         })
     }
@@ -186,25 +206,6 @@ impl<'a> Carrier<'a> {
         match row.followed() {
             Some(parent) => Row::read(self.snapshot, parent),
             None => Ok(None),
-        }
-    }
-
-    /// Whether it ends soon, or has.
-    fn is_ending(&self, stay: Stay) -> bool {
-        stay.has_left() || (self.step.holders == Holders::Tablets && stay.week <= self.closing)
-    }
-
-    /// Whether a row that is held for `stay` must be carried for the sake of one that is held for `keeper`.
-    fn outlasts(&self, keeper: Stay, stay: Stay) -> bool {
-        if !self.is_ending(stay) {
-            false
-        } else if keeper.call.is_some() {
-            keeper.call != stay.call
-        } else if keeper.has_left() {
-            false
-        } else {
-            // Periods that are overdue for closing may yet leave together. If they do not, the cut-off finds the row again.
-            stay.has_left() || (stay.week < keeper.week && keeper.week >= self.closing)
         }
     }
 
@@ -259,7 +260,7 @@ impl<'a> Carrier<'a> {
     /// Keeps a row that is leaving if its time, its scope parent or its exception calls for that. Tells whether it is leaving.
     pub fn judge_by_own_values(&mut self, row: &Row<'a>) -> Result<bool> {
         let stay = self.stay_of(row)?;
-        if !self.is_ending(stay) {
+        if !stay.is_ending() {
             return Ok(false);
         }
         match row.due() {
@@ -280,7 +281,7 @@ impl<'a> Carrier<'a> {
             call: None,
             ..stay
         };
-        if !self.outlasts(by_time, stay) {
+        if !by_time.outlasts(stay) {
             return Ok(());
         }
         let placing = match due > stay.gone {
@@ -344,12 +345,12 @@ impl<'a> Carrier<'a> {
                 Some(home) => (home, self.stay_in(home)?),
                 None => (scope, self.stay_of(&parent)?),
             };
-            if !self.outlasts(keeper, stay) {
+            if !keeper.outlasts(stay) {
                 continue;
             }
             match self.followed_by(row)?.filter(|_| row.is_follower()) {
                 // It is the child of twins, and can only stay with the one that it follows.
-                Some(twin) if self.is_ending(self.stay_of(&twin)?) => {
+                Some(twin) if self.stay_of(&twin)?.is_ending() => {
                     self.keep(twin.key, keeper.week)?;
                 }
                 Some(followed) => self.carry(row.key, followed.scope),
@@ -399,7 +400,7 @@ impl<'a> Carrier<'a> {
         parents.extend(row.followed().filter(|_| !row.is_follower()));
         for parent in parents {
             if let Some(parent) = Row::read(self.snapshot, parent)?
-                && self.outlasts(keeper, self.stay_of(&parent)?)
+                && keeper.outlasts(self.stay_of(&parent)?)
             {
                 let until = keeper.call.map_or(keeper.week, |_| NEVER);
                 self.keep(parent.key, until)?;
@@ -412,7 +413,7 @@ impl<'a> Carrier<'a> {
     pub fn has_leaving_parent(&self, link: &Link, key: &[u8]) -> Result<bool> {
         for parent in with_key(self.snapshot, link, key)? {
             if let Some(parent) = Row::read(self.snapshot, parent)?
-                && self.is_ending(self.stay_of(&parent)?)
+                && self.stay_of(&parent)?.is_ending()
             {
                 return Ok(true);
             }
@@ -428,7 +429,7 @@ impl<'a> Carrier<'a> {
                 break;
             };
             let stay = self.stay_of(&row)?;
-            if !self.is_ending(stay) {
+            if !stay.is_ending() {
                 break;
             }
             if row.is_follower()
@@ -439,12 +440,11 @@ impl<'a> Carrier<'a> {
             }
             // What only regional depots need does not return to the tablets.
             let period = if self.step.holders == Holders::RegionalDepots
-                && (stay.gone.plus(1)..self.closing).contains(&until)
+                && (stay.gone.plus(1)..NEVER).contains(&until)
             {
                 self.period_from(row.scope, until, Placing::Sort)?
             } else {
-                let soonest = self.closing.max(stay.gone).plus(2);
-                let end_of_quarter = Week(soonest.0.next_multiple_of(QUARTER));
+                let end_of_quarter = Week(stay.leaving.plus(2).0.next_multiple_of(QUARTER));
                 self.period_from(row.scope, end_of_quarter, Placing::Write)?
             };
             if let Some(period) = period {

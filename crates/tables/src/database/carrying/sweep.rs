@@ -34,7 +34,7 @@ impl Database {
             return Ok(());
         }
         let step = AgeingStep::default();
-        let Some(mut carrier) = Carrier::on_full_depot(store, &snapshot, &step)? else {
+        let Some(mut carrier) = Carrier::on_full_depot(&snapshot, &step)? else {
             return Ok(());
         };
         carrier.true_week = true_week;
@@ -75,7 +75,7 @@ impl Database {
         check: &dyn Fn() -> Result<()>,
     ) -> Result<BTreeSet<RowKey>> {
         let (snapshot, step) = (self.background_snapshot(), AgeingStep::default());
-        let Some(mut carrier) = Carrier::on_full_depot(self.store(), &snapshot, &step)? else {
+        let Some(mut carrier) = Carrier::on_full_depot(&snapshot, &step)? else {
             return Ok(BTreeSet::new());
         };
         carrier.true_week = true_week;

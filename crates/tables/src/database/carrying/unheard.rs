@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use siding_store::{Dot, NodeId, RowKey, ScopeId, TableId, Week, WriterId};
+use siding_store::{Dot, NodeId, RowKey, ScopeId, TableId, WriterId};
 use siding_values::Result;
 
 use super::AgeingStep;
@@ -33,11 +33,9 @@ impl Database {
             let last = step.regions.entry(period.region()).or_default();
             *last = period.week().max(*last);
         }
-        let Some(mut carrier) = Carrier::new(store, &snapshot, &step)? else {
+        let Some(mut carrier) = Carrier::new(&snapshot, &step)? else {
             return Ok(());
         };
-        // The tablet's clock says nothing of what leaves.
-        carrier.closing = Week(0);
 
         let tables = |test: &dyn Fn(&Table) -> bool| {
             let tables = catalog.tables().filter(|it| test(it));
