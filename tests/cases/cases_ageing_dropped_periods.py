@@ -42,13 +42,11 @@ def tablet_is_given_back_a_region_that_it_still_hides(f, days):
     f.expect(not torn, f"whole: {len(torn)} queries showed a visit without the asset of its transaction and region")
 
 
-@expected_failure
 @case("wrong", "RECORD-5")
 def tablet_shows_its_old_region_until_it_has_back_one_whose_next_quarter_has_opened(f):
     tablet_is_given_back_a_region_that_it_still_hides(f, days=91)
 
 
-@expected_failure
 @case("wrong", "RECORD-5")
 def tablet_shows_no_half_of_a_region_that_it_gets_back_after_ten_months(f):
     tablet_is_given_back_a_region_that_it_still_hides(f, days=300)
@@ -81,7 +79,6 @@ def depot_holds_half_that_a_mate_has_carried(f, is_in_a_period):
     f.expect(until(lambda: office.one("SELECT note FROM assets WHERE id = 3") == "1", 60), f"delivered: {errors(office)}")
 
 
-@expected_failure
 @case("promise", "TRACE-6")
 def depot_names_the_tablet_that_has_the_rest_of_a_transaction_in_an_aged_period(f):
     """The manual says to release a half once the nodes that are named have synced."""
@@ -112,7 +109,6 @@ def rejoins_with_an_edit_in_a_dropped_period(f, keep_it):
     f.expect(found == [("1",)], f"served: {found}")
 
 
-@expected_failure
 @case("stuck", "WEEKS-2")
 def a_revoked_tablets_late_edit_of_a_row_that_a_mate_reopened_stops_no_query(f):
     def keep_it(office, near):
@@ -125,3 +121,25 @@ def a_revoked_tablets_late_edit_of_a_row_that_a_mate_reopened_stops_no_query(f):
 @case("held")
 def a_revoked_tablets_late_edit_of_a_row_that_was_always_open_stops_no_query(f):
     rejoins_with_an_edit_in_a_dropped_period(f, lambda office, near: office.rows("SELECT siding.set_retention('visits', interval '21 days', 'at', unless => 'id = 1')"))
+
+
+@expected_failure
+@case("stuck", "REST-10")
+def a_tablet_that_has_met_an_overdue_mate_goes_on_receiving_from_its_depot(f):
+    """It has dropped the period in which the mate has half of a transaction. A row then comes back from that period."""
+    clock = Calendar(f)
+    office = clock.office(*SCHEMA, *RULES, work(2))
+    overdue = clock.add("overdue", [office], (3,), listens=True)
+    tablet = clock.add("tablet", [office, overdue], (3,))
+    f.settle()
+    overdue.cut(), tablet.links["overdue"].cut()
+    overdue.rows(work(1))
+    for days in 35, 14:
+        clock.pass_days(days)
+        for _ in range(2):
+            clock.age(office)
+            tablet.sync(2), tablet.rows("SELECT siding.age_now()")
+    tablet.links["overdue"].heal(), tablet.rows("SELECT siding.sync_now()")
+    comes_to(f, "set-up", tablet, "SELECT note FROM assets", [("1",)])
+    office.rows("UPDATE visits SET at = now(); UPDATE assets SET note = 'reopened' WHERE id = 4")
+    comes_to(f, "receives", tablet, "SELECT id FROM visits", [("2",)], 20)
