@@ -2,7 +2,7 @@
 import time
 
 from link import FIELD
-from rig import Profile, answer, case, errors, expected_failure, until
+from rig import Profile, answer, case, errors, until
 from steps_ageing import Calendar
 from steps_backups import COUNT, ROWS, discard
 from steps_crews import JOBS, REGIONS, fill, says_safe
