@@ -6,7 +6,7 @@
 
 **Cause.** A revocation ended the invites that the node was known to have used. Fixing TRACE-7 makes the reported case pass, but a partition gives the same hole: a depot that is cut off lets the tablet in again, and the office revokes it meanwhile.
 
-**Fix.** A revocation also *bars* the node's key from every invite that was made before it (`members/src/barring.rs`). Both times are those of cells, so an invite that is made in sight of the revocation is later whatever the clocks say. A depot that finds a barred invite on record revokes it in the ordinary way, so 0.7.0 and the lapsing of rights need to know nothing new.
+**Fix.** A revocation also *bars* the node's key from every invite that was made before it (`members/src/barring.rs`). Each of the two times is put past all that its depot knows of the other kind. The first fix took the cells' own times for such, and was wrong (SHUNT-11 and 12). A depot that finds a barred invite on record revokes it in the ordinary way, so 0.7.0 and the lapsing of rights need to know nothing new.
 
 **Tests.** `--case TRACE-8`, with two forms of the partition and a depot of 0.7.0.
 

@@ -161,7 +161,7 @@ impl Roster {
         if history.has(certificate.claim.invite) {
             return Ok(self.resolve(history)?.and_then(|member| member.shut_out));
         }
-        if let Some(objection) = self.objection_to(&history, certificate)? {
+        if let Some(objection) = self.objection(certificate.claim.invite, node)? {
             return Ok(Some(objection));
         }
         if !self.may_invite(
@@ -173,7 +173,10 @@ impl Roster {
             return Ok(Some(Refusal::UnknownIssuer));
         }
         let expired = now.is_some_and(|now| now >= certificate.offer().expires_at);
-        Ok((expired && !self.is_witnessed(credential)?).then_some(Refusal::InviteExpired))
+        if expired && !self.is_witnessed(credential)? {
+            return Ok(Some(Refusal::InviteExpired));
+        }
+        self.objection_to(&history, certificate)
     }
 
     /// Follows `chain` from `issuer` until it comes to a node that the roster knows may invite, or to the founder.

@@ -35,9 +35,11 @@ impl Roster {
         if key.table == layout::INVITES && cell.column == layout::BOOKING {
             return self.judge_late_booking(key, cell);
         }
-        // It comes with a booking, and is only listed.
-        if key.table == layout::INVITES && cell.column == layout::OFFERED {
-            return Ok(match self.document(key)?.value(layout::OFFERED) {
+        // These come with a booking, and let nobody in by themselves.
+        if key.table == layout::INVITES
+            && [layout::OFFERED, layout::PAST_BARS].contains(&cell.column)
+        {
+            return Ok(match self.document(key)?.value(cell.column) {
                 Some(known) if *known != *cell.value => Verdict::Refuse,
                 _ => Verdict::Harmless,
             });

@@ -23,9 +23,10 @@
 //!                          * COPY_POLICY          StatedPolicy  the same
 //!                          * ABSENT               u32           any other depot
 //!                          * LEVEL                Level         a depot, or the node itself
-//!                          * BARRED               -             a node with the `members` right: its time is when the node was last revoked
+//!                          * BARRED               u64           a node with the `members` right
 //! INVITES   invite           BOOKING              Booking       the same
 //!                            OFFERED              Scopes        the same
+//!                            PAST_BARS            u64           the same
 //!                            DISOWNED             -             the same
 //!                            REVOKED              -             the same
 //!                            CONFIRMED            -             the same
@@ -93,8 +94,10 @@ pub(crate) const WIPE: ColumnId = ColumnId(41);
 /// The scopes that an invite gives. They are stated only to be listed, since the invite itself carries them.
 pub(crate) const OFFERED: ColumnId = ColumnId(48);
 
-/// No invite that is older than this cell lets the node in (see `barring.rs`).
+/// When the node was last revoked. No older invite lets it in (see `barring.rs`).
 pub(crate) const BARRED: ColumnId = ColumnId(49);
+/// The latest of those times that the invite's issuer knew of. It is stated only if the issuer's clock was not past that.
+pub(crate) const PAST_BARS: ColumnId = ColumnId(50);
 
 /// Whether a depot writes the column of [`NODES`] with no operator.
 pub(crate) fn is_routine(column: ColumnId) -> bool {

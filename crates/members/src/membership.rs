@@ -299,6 +299,9 @@ impl Membership {
         // Only a caller that would be let in may wait for the turn, or keep others from it.
         let mut roster = self.roster();
         if let Some(refusal) = refusal(&roster)? {
+            if refusal == Refusal::Revoked && is_new_to(&roster)? {
+                self.record_if_barred(credential)?;
+            }
             return Ok(Err(refusal));
         }
         let turn = is_new_to(&roster)?.then(|| self.turn.lock());
@@ -341,7 +344,7 @@ impl Membership {
     }
 
     /// Our other peers would refuse the record of an enrolment without those of this node and of the invite's issuer.
-    fn can_record(&self, roster: &Roster, credential: &Credential) -> Result<bool> {
+    pub(crate) fn can_record(&self, roster: &Roster, credential: &Credential) -> Result<bool> {
         let issuer = credential.certificate().offer().issuer;
         Ok(roster.member(self.store.node())?.is_some() && roster.member(issuer)?.is_some())
     }
@@ -380,6 +383,7 @@ impl Membership {
         let mut slots = roster.bookings(issued_at)?.slots;
         slots.inherit(roster.inherited_slots(own.node)?);
         let (mut change, mut invites) = (Change::default(), Vec::new());
+        let last_bar = roster.last_bar()?.filter(|it| it / 1_000_000 >= issued_at);
         for _ in 0..count {
             let (fleet, slot, scopes) = (
                 self.store.fleet(),
@@ -402,6 +406,9 @@ impl Membership {
                 &Booking { slot, expires_at },
             );
             change.state(invite_row(id), layout::OFFERED, &terms.scopes);
+            if let Some(time) = last_bar {
+                change.state(invite_row(id), layout::PAST_BARS, &time);
+            }
             invites.push(invite);
         }
         self.commit(change)?;
@@ -556,8 +563,9 @@ impl Membership {
         }
         last.check((&roster, own.node), &revoked)?;
         let invites = Vec::from_iter(change.rows.keys().map(|key| key.row));
+        let bar = roster.next_bar((self.store.options().clock)())?;
         for node in nodes {
-            change.replace(node, layout::BARRED, &());
+            change.replace(node, layout::BARRED, &bar);
             if remains == Remains::Wipe {
                 self.order_wipe(&mut change, &roster, &own, node)?;
             }
@@ -987,7 +995,7 @@ impl Change {
         self.replaced.insert((invite, layout::WIPE));
     }
 
-    fn enrol(&mut self, certificate: &Certificate, kind: Kind) {
+    pub(crate) fn enrol(&mut self, certificate: &Certificate, kind: Kind) {
         let claim = &certificate.claim;
         self.state(
             node_row(claim.node),

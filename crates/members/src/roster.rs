@@ -352,30 +352,6 @@ impl Roster {
         }
     }
 
-    /// Whether the node of `history` has been revoked since `invite` was made. Both times are those of cells, so an invite
-    /// that was made in sight of the revocation is later, whatever the depots' clocks say.
-    fn is_barred(&self, history: &History, invite: InviteId) -> Result<bool> {
-        let Some(barred_at) = history.micros_of(layout::BARRED) else {
-            return Ok(false);
-        };
-        let row = &self.invite(invite)?.document;
-        // A booking may have been stated again later, but it is all that an invite of 0.6.0 has.
-        let made = row.cell(layout::OFFERED).or(row.cell(layout::BOOKING));
-        Ok(made.is_some_and(|cell| cell.version.time.micros < barred_at))
-    }
-
-    /// The invites on record that `node` is barred from, and that have yet to be revoked.
-    pub(crate) fn barred_invites(&self, node: NodeId) -> Result<Vec<InviteId>> {
-        let (history, mut barred) = (self.history(node)?, Vec::new());
-        for certificate in &history.certificates {
-            let invite = certificate.claim.invite;
-            if self.is_barred(&history, invite)? && self.objection(invite, node)?.is_none() {
-                barred.push(invite);
-            }
-        }
-        Ok(barred)
-    }
-
     /// The node that holds `invite`, unless depots have vouched for every key that has used it, and
     /// for that one first. Any node can put any time on a claim, and one that no depot has vouched for
     /// can change its name, so otherwise it may be a second key of the same thief.
@@ -545,6 +521,8 @@ pub(crate) struct History {
     stated_policy: Option<StatedPolicy>,
     mark: Option<u32>,
     level: Level,
+    /// See [`layout::BARRED`].
+    pub bar: Option<u64>,
     /// When each statement was made, in microseconds since 1970.
     times: Vec<(ColumnId, u64)>,
 }
@@ -589,6 +567,7 @@ impl History {
                 stated_policy: document.value(layout::COPY_POLICY).and_then(decode),
                 mark: document.value(layout::ABSENT).and_then(decode),
                 level: (document.value(layout::LEVEL).and_then(decode)).unwrap_or(Level::FIRST),
+                bar: document.value(layout::BARRED).and_then(decode),
                 times,
             },
             |history, (next, _)| history.with(next),
