@@ -6,7 +6,7 @@
 
 **Cause.** Policies counted as acting only where a statement runs, and rights were not looked at. But reading is such a statement.
 
-**Fix.** An urgent row waits for its table's policies, for the functions and views that those could use, and for all rights but those on other tables and sequences (`derive/governing.rs`).
+**Fix.** An urgent row waits for its table's policies, for the functions and views that those could use, and for the rights that could show its table's rows (`derive/governing.rs`).
 
 **Tests.** `--case GRANT-15`.
 

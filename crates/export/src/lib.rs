@@ -57,7 +57,7 @@ pub enum Round {
         /// Whether the depot could not go on from PostgreSQL's position.
         was_lost: bool,
     },
-    /// It has written nothing, since the schema changed meanwhile, another export passed it, or a row needs more care.
+    /// It has written nothing, since the schema or the login's rights changed meanwhile, another export passed it, or a row needs more care.
     Overtaken,
 }
 
@@ -122,6 +122,10 @@ impl Export {
         }
         let changes = after.as_ref().map(|it| depot::changes(&mut snapshot, it));
         let mut changes = changes.transpose()?.flatten();
+        // Rights are in no snapshot either, and the position tells of them.
+        if depot::position(&mut snapshot)? != position {
+            return Ok(Round::Overtaken);
+        }
         if let Some(changes) = changes.as_mut().filter(|_| retries) {
             for (table, id) in oversized::ids(&mut round)? {
                 changes.rows.entry(table).or_default().push(id);
@@ -158,6 +162,9 @@ impl Export {
             Ok(())
         };
         let copied = copy_all();
+        if copied.is_ok() && depot::position(&mut snapshot)? != position {
+            return Ok(Round::Overtaken);
+        }
         snapshot.rollback()?;
 
         // A table that is newer than the snapshot is the next round's business.

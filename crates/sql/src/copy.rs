@@ -223,6 +223,13 @@ impl<'a> Import<'a> {
                 "COPY FROM WHERE conditions",
                 None,
             )?;
+            let is_generated = |it: usize| table.columns[it].generated.is_some();
+            if bound.columns().into_iter().any(is_generated) {
+                bail!(
+                    INVALID_COLUMN_REFERENCE,
+                    "generated columns are not supported in COPY FROM WHERE conditions"
+                );
+            }
             bound.require(&Type::BOOL, "WHERE", runner)
         };
         let (filter, options) = (

@@ -211,6 +211,11 @@ impl Cursor {
         Ok(())
     }
 
+    /// To be called when the running statement has taken its rows. Later ones may be made of what functions have returned so far.
+    pub fn suspend(&mut self, runner: &Runner) {
+        self.trace = self.trace.as_ref().map(|it| Trace::of(runner, &it.plan));
+    }
+
     /// Moves forwards by one row.
     pub fn next(&mut self, runner: &Runner) -> Result<Option<(&[Value], &[OutputColumn])>> {
         if let Some(rows) = &self.kept {
@@ -261,8 +266,7 @@ impl Cursor {
                 );
             }
             self.kept_memory = Some(budget);
-            // With what its functions have returned, since they will not run again.
-            self.trace = self.trace.as_ref().map(|it| Trace::of(runner, &it.plan));
+            self.suspend(runner);
             let columns = self.results.columns().unwrap_or_default().to_vec();
             (self.results, self.kept) =
                 (Results::listed(columns, Vec::new(), "SELECT"), Some(rows));
@@ -415,6 +419,7 @@ impl Runner {
             Ok(())
         };
         cursor.fetch(self, direction, portal.scroll != Some(false), &mut visit)?;
+        cursor.suspend(self);
         Ok(match discard {
             true => Results::done(format!("MOVE {count}")),
             false => Results::listed(

@@ -90,7 +90,7 @@ fn changes(call: &Call) -> Result<Rows> {
         feed.ask_for_copies(after.withheld.union(&position.withheld).copied());
     }
     let (authority, catalog) = (runner.authority(), runner.catalog());
-    feed.limit_to(|table| authority.sight_of(table, &catalog));
+    feed.limit_to(|table| authority.sight_in_feed(table, &catalog));
     for table in feed.tables_with_rows() {
         runner.trace_listed_row(table, false)?;
     }

@@ -140,6 +140,20 @@ impl Authority {
             FeedSight::Everything
         }
     }
+
+    /// The same for the feed, which has a reader of some columns copy those again.
+    pub fn sight_in_feed(&self, table: Oid, catalog: &Catalog) -> FeedSight {
+        let reads_columns = |it: &Arc<siding_tables::Table>| {
+            self.may_use_schema(it.schema, catalog)
+                && self.holds_on_columns(&Relation::Table(Arc::clone(it)), Privilege::Select, &[])
+        };
+        match self.sight_of(table, catalog) {
+            FeedSight::Nothing if catalog.table(table).is_some_and(reads_columns) => {
+                FeedSight::SomeRows
+            }
+            sight => sight,
+        }
+    }
 }
 
 impl Runner {

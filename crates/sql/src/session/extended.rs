@@ -219,6 +219,7 @@ impl Session {
             )?;
             sent += 1;
             if sent == max_rows {
+                cursor.suspend(runner);
                 return client.send(Reply::PortalSuspended);
             }
         }

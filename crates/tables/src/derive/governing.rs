@@ -50,12 +50,13 @@ pub(super) fn may_govern(catalog: &Catalog, oid: Oid, table: &Table) -> bool {
 
 /// Whether a row of the schema has rights that may keep somebody from the rows of `table`.
 pub(super) fn may_limit_readers(catalog: &Catalog, row: RowKey, table: &Table) -> bool {
-    match subject_in(row) {
-        // A view or a function can show the table's rows, and another table cannot.
-        Some(Subject::Object(oid)) if oid != table.oid => !matches!(
-            catalog.objects.any(oid),
-            Some(Definition::Table(_) | Definition::Sequence(_))
-        ),
-        subject => subject.is_some(),
+    let Some(Subject::Object(oid)) = subject_in(row) else {
+        return subject_in(row).is_some();
+    };
+    // Only a view or a definer can show rows that the table's own privileges do not.
+    match catalog.objects.any(oid) {
+        None | Some(Definition::View(_)) => true,
+        Some(Definition::Function(function)) => function.routine.security_definer,
+        Some(_) => oid == table.oid || oid == table.schema,
     }
 }
