@@ -6,8 +6,8 @@
 
 **Cause.** A scope's own id reads as some week, and the calendar names only the scopes that a member has held. Retiring took every row of what read as an old period.
 
-**Fix.** A row refuses unless its own time is old, or it leaves with a parent. One with neither goes only if its scope is certainly a period (`retiring/needed.rs`). [Judging rows by their values](../judging-rows.md) has the rule.
+**Fix.** A row refuses unless its own time is old, or it leaves with a parent. A scope that the calendar does not name counts as a period only if its rows' scope columns name another, for carrying too. [Judging rows by their values](../judging-rows.md) has the rule.
 
 **Tests.** `--case AGE-1`.
 
-**What is left.** An orphan in such a scope is never retired. `siding.periods` can still list the scope itself as a period.
+**What is left.** A period of such a region that has only orphans is never retired. `siding.periods` can still list the scope itself as a period.

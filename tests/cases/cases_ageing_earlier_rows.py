@@ -116,7 +116,8 @@ def earlier_rows_leave_with_their_values_once_every_tablet_has_answered(f):
 
     # What had to stay goes with a later call, or with its period.
     early.rows("UPDATE defects SET is_open = false")
-    for days in 16 * 7, 14, 14, 7:
+    # The defect 104 is an earlier row too, and must have gone by the quarter's end, or its visit is carried once more.
+    for days in 35, 7, 16 * 7, 14:
         clock.pass_days(days)
         clock.age(office, early, late, other)
     comes_to(f, "closed later", early, SHOWN, [(None, "0", None)])

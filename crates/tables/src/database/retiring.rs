@@ -12,6 +12,7 @@ use siding_values::Result;
 
 use self::needed::Needed;
 use super::Database;
+use super::carrying::rows::is_surely_no_region;
 use super::locks::{TableLock, Wait};
 use super::transaction::Transaction;
 use super::transaction::commit::take_listed_values;
@@ -46,6 +47,7 @@ impl Database {
             if let Some(of_region) = of_region
                 && let Some(week) = of_region.week_of(scope)
                 && week <= last.min(of_region.cut_off())
+                && is_surely_no_region(&snapshot, scope)?
             {
                 periods.push(scope);
             }

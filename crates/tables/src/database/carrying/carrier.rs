@@ -8,6 +8,7 @@
 //!
 //! A row counts as gone by the steps that its own region has taken, and not by the week that was planned for it.
 
+use std::cell::RefCell;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +18,9 @@ use siding_members::{QUARTER, Roster};
 use siding_store::{Location, RegionId, RowId, RowKey, ScopeId, ScopeSet, Store, Week};
 use siding_values::{Result, bail};
 
-use super::rows::{Exceptions, ROWS_AT_ONCE, Referrers, Row, for_portions_of, with_key};
+use super::rows::{
+    Exceptions, ROWS_AT_ONCE, Referrers, Row, for_portions_of, is_surely_no_region, with_key,
+};
 use super::{AgeingStep, Holders, Judgement};
 use crate::derive::earlier_rows::{Call, call_for, calls};
 use crate::errors::{from_members, from_store};
@@ -92,6 +95,8 @@ pub(super) struct Carrier<'a> {
     exceptions: Exceptions,
     /// The rows that have each key of a scope parent, with their scopes.
     parents: HashMap<Vec<u8>, Vec<(RowKey, ScopeId)>>,
+    /// What [`is_surely_no_region`] has said of the scopes of regions that no member has held.
+    unheld_periods: RefCell<HashMap<ScopeId, bool>>,
     /// Where each row goes.
     carried: BTreeMap<RowKey, ScopeId>,
     /// The rows whose followers, and all that those refer to, are yet to be seen to.
@@ -130,6 +135,7 @@ impl<'a> Carrier<'a> {
             calls: calls(stored)?,
             exceptions: Exceptions::default(),
             parents: HashMap::default(),
+            unheld_periods: RefCell::default(),
             carried: BTreeMap::new(),
             queue: Vec::new(),
             strays: BTreeSet::new(),
@@ -154,6 +160,7 @@ impl<'a> Carrier<'a> {
             && *self.snapshot.stored.holdings() == ScopeSet::Everything;
         Ok(Stay {
             week: match periods.week_of(scope) {
+                Some(_) if periods.region().is_none() && !self.is_unheld_period(scope)? => NEVER,
                 Some(week) => week,
                 None if periods.is_astray(scope) => Week(0),
                 None => NEVER,
@@ -166,6 +173,15 @@ impl<'a> Carrier<'a> {
             },
             call: None,
         })
+    }
+
+    fn is_unheld_period(&self, scope: ScopeId) -> Result<bool> {
+        if let Some(&known) = self.unheld_periods.borrow().get(&scope) {
+            return Ok(known);
+        }
+        let is_period = is_surely_no_region(self.snapshot, scope)?;
+        self.unheld_periods.borrow_mut().insert(scope, is_period);
+        Ok(is_period)
     }
 
     /// That of a row where it is stored.

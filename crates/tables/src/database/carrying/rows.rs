@@ -11,7 +11,7 @@ use crate::conflicts::verify::children_of;
 use crate::errors::from_store;
 use crate::read::locator::key_in;
 use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::{Catalog, Oid, Table};
+use crate::schema::catalog::{Catalog, Oid, ScopeRule, Table};
 use crate::schema::keys::{Link, Reference};
 use crate::schema::layout::{Decoder, LazyRow, RowBuffers, evaluate};
 use crate::schema::{retention, scopes};
@@ -106,6 +106,50 @@ impl<'a> Row<'a> {
         }
         Ok(parents)
     }
+}
+
+/// Whether a scope that reads as a week is certain not to be a region itself, whose id reads as some week too. The calendar names only
+/// the regions that a member has held. For any other, its rows' scope columns tell.
+pub(in crate::database) fn is_surely_no_region(
+    snapshot: &Snapshot,
+    scope: ScopeId,
+) -> Result<bool> {
+    let periods = snapshot.reader.periods.of(&snapshot.stored, scope)?;
+    if let Some(region) = periods.and_then(|it| it.region()) {
+        return Ok(region != scope);
+    }
+    for item in snapshot.stored.item_keys(scope, Dot::MIN..=Dot::MAX) {
+        let (_, key) = item.map_err(from_store)?;
+        if let Some(region) = named_region(snapshot, key)?
+            && region.region() == scope.region()
+        {
+            return Ok(region != scope);
+        }
+    }
+    Ok(false)
+}
+
+/// The region that the scope column of a row names, or that of its ancestor.
+fn named_region(snapshot: &Snapshot, key: RowKey) -> Result<Option<ScopeId>> {
+    let mut next = Some(key);
+    for _ in 0..scopes::DEPTH_MAX {
+        let Some(row) = next
+            .map(|it| Row::read(snapshot, it))
+            .transpose()?
+            .flatten()
+        else {
+            break;
+        };
+        if let ScopeRule::Column(position) = row.table.scope {
+            let mut buffers = RowBuffers::default();
+            let mut values = LazyRow::new(row.table, row.key.row, &row.document, &mut buffers);
+            let value = Some(&values.with(&[position])[position]).filter(|it| !it.is_null());
+            let data_type = &row.table.columns[position].data_type;
+            return Ok(value.map(|it| scopes::scope_of(it, data_type)));
+        }
+        next = row.followed();
+    }
+    Ok(None)
 }
 
 /// The rows of the parent table of `link` that have `key`.

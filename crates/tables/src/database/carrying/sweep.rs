@@ -28,7 +28,9 @@ impl Database {
             return Ok(());
         }
         let heads = stored.head_summary(scope, WriterId::MIN..=WriterId::MAX);
-        let digest = stable_hash(&(heads.map_err(from_store)?, true_week.is_some())).to_be_bytes();
+        let region = (snapshot.reader.periods.of(stored, scope)?).and_then(|it| it.region());
+        let terms = (heads.map_err(from_store)?, region, true_week.is_some());
+        let digest = stable_hash(&terms).to_be_bytes();
         let key = [SWEPT, &scope.0.to_be_bytes()].concat();
         if (stored.local(&key).map_err(from_store)?).is_some_and(|it| it == digest) {
             return Ok(());
@@ -94,7 +96,7 @@ impl Database {
     }
 }
 
-/// Whether `scope` is of a region, and that region's tablets do not hold it.
+/// Whether `scope` is of a region, and that region's tablets do not hold it, as far as the calendar tells.
 fn has_left(snapshot: &Snapshot, scope: ScopeId) -> Result<bool> {
     let periods = snapshot.reader.periods.of(&snapshot.stored, scope)?;
     Ok(periods.is_some_and(|it| {

@@ -9,9 +9,7 @@ use siding_values::Result;
 
 use crate::database::carrying::rows::{Exceptions, Referrers, Row, for_portions_of, with_key};
 use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::ScopeRule;
 use crate::schema::keys::Link;
-use crate::schema::layout::Decoder;
 use crate::schema::retention::ages;
 use crate::schema::scopes;
 
@@ -96,7 +94,7 @@ impl Needed {
             return Ok(true);
         }
         // Only its period tells the age of an orphan, or of a row whose rule was unset.
-        Ok(!row.never_leaves(catalog) && is_surely_in_period(snapshot, row)?)
+        Ok(!row.never_leaves(catalog))
     }
 
     /// Keeps these rows, all that they refer to, and their children that have no time of their own.
@@ -129,18 +127,4 @@ impl Needed {
     fn stays(&self, row: &Row) -> bool {
         self.kept.contains(&row.key) || !self.going.contains(&row.scope)
     }
-}
-
-/// A region's own id reads as some week too, and the calendar names only the regions that a member has held.
-fn is_surely_in_period(snapshot: &Snapshot, row: &Row) -> Result<bool> {
-    let periods = snapshot.reader.periods.of(&snapshot.stored, row.scope)?;
-    if let Some(region) = periods.and_then(|it| it.region()) {
-        return Ok(region != row.scope);
-    }
-    let ScopeRule::Column(position) = row.table.scope else {
-        return Ok(false);
-    };
-    let values = Decoder::new(row.table, &[position]).row(row.key.row, &row.document)?;
-    let (value, data_type) = (&values[position], &row.table.columns[position].data_type);
-    Ok(!value.is_null() && scopes::scope_of(value, data_type) != row.scope)
 }
