@@ -1,0 +1,28 @@
+# What periods cost
+
+## The problem
+
+Heads and records of moves grew with *pairs* of periods. With `updated_at` as the time column, a table of 200 rows was unusable after five months, and depots then refused its honest tablets for good.
+So they did a tablet that wrote in two years of periods after each start.
+
+## The rules
+
+**A later time moves nothing until the closing.** The head office [judges every row](judging-rows.md) then anyway. A row so moves once for each `keep`, by one writer. Tablets ask a row's own time before they refuse a write
+in a closed period. An earlier time still moves the row at once, since nothing else would find it in time.
+
+**A change of period beats only the location that it replaces,** whoever makes it. It says nothing of the row's region or parent.
+
+**A region is its periods' hub.** Once a period's head would name more than four of the others, the transaction takes a position in the region, whose head names them all. Readers need nothing new, since whoever
+holds a period holds its region. A trial had each period name *only* the region. Reading showed two faults in that:
+
+- A copy of a cell inherits its source's needs. A node that has the copy and another region of the transaction, but not the source's, would have shown half of it. So heads go on naming other regions.
+- `possible_originals` tells a copy from its original by what the heads name, also in 0.7.0. So a change that forwards has no hub, and a head goes on naming what it has named.
+
+**Each period adds 1 MB to a tablet's allowance of heads.** A refund when a period leaves would be wrong, since full depots keep its heads. The price is that a thief can sign 52 MB more for each year and region.
+
+## Options that were left
+
+| Option (only reasoned about) | Verdict |
+| --- | --- |
+| Records of moves for each region | They change signed heads, and are what protects a node that has dropped one of two periods. |
+| No edit of a time ever moves a row | Full depots would need an index of backdated rows by week. |
