@@ -62,6 +62,7 @@ impl Causes {
                     column: cell.column,
                     scope,
                     version: cell.version,
+                    is_shared: false,
                 });
             }
         }
@@ -123,7 +124,8 @@ impl Ledger {
             let places = Vec::from_iter(writes.iter().filter_map(|write| {
                 let mut cells = rows.get(&write.key)?.cells().iter();
                 let cell = cells.find(|it| (it.scope, it.column) == (write.scope, write.column))?;
-                (cell.version == write.version && !cell.erased).then_some(cell.place)
+                (cell.version == write.version && !cell.erased && !write.is_shared)
+                    .then_some(cell.place)
             }));
             let is_at_own_place = places.iter().any(|place| place.writer == version.author);
             let is_ahead = causes.is_urgent && !is_at_own_place;

@@ -32,7 +32,7 @@ impl Ledger {
         let version_in = |row: &Document, write: &Write| Some(row.cell(write.column)?.version);
         let is_shown = |write: &&Write| {
             let row = rows.get(&write.key);
-            row.is_some_and(|row| version_in(row, write) == Some(write.version))
+            !write.is_shared && row.is_some_and(|row| version_in(row, write) == Some(write.version))
         };
         let is_missing = |write: &&Write| {
             let row = rows.get(&write.key);
