@@ -1,5 +1,5 @@
 """`siding.retire` on a strict head office."""
-from rig import LAN, Link, answer, case, expected_failure
+from rig import LAN, Link, answer, case
 from steps_ageing import ROWS, RULES, SCHEMA, Calendar, having, work
 
 
@@ -21,7 +21,6 @@ def deletes_alone(f, sql):
     f.expect(state == "58000" and rows == having(1), f"refused: the call gives {state}, and leaves {rows}")
 
 
-@expected_failure
 @case("promise", "TALLY-4")
 def strict_depot_refuses_to_retire_rows_without_its_peers(f):
     deletes_alone(f, f"SELECT siding.retire(before => current_date, archive => '{f.dir / 'archive'}')")
