@@ -6,6 +6,6 @@
 
 **Cause.** `sight_of` wants the table's privilege, so the feed leaves the table out. `check_readable` (`export/src/depot.rs`) notices that, but fails only if `SELECT *` does, which the columns' privileges allow.
 
-**Open.**
+**Fix.** The feed treats a privilege on columns as it does a policy, and asks for a new copy after each change.
 
 **Tests.** `--case QUILL-3`.

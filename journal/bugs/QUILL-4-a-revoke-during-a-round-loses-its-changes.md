@@ -6,6 +6,6 @@
 
 **Cause.** Rights are in no snapshot. `round` (`export/src/lib.rs`) takes the position and checks the rights first, and calls `siding.changes` later. It stores the first position, which does not list the table as withheld.
 
-**Open.**
+**Fix.** A round asks for the position again after it has read the changes, and after it has copied. The position tells of the login's rights, so a round during which they have changed is thrown away. A right that goes and comes back between two of those questions is still missed.
 
 **Tests.** `--case QUILL-4`.

@@ -6,6 +6,6 @@
 
 **Cause.** The cursor's `Trace` (`sql/src/portal.rs`) is taken at its start and in `keep`. What its functions return during any other FETCH is forgotten with that statement, although the plan still holds the values.
 
-**Open.**
+**Fix.** A cursor takes the guards' knowledge along each time that a statement has taken rows from it, and not only when it keeps them all.
 
 **Tests.** `--case QUILL-5`.

@@ -6,6 +6,6 @@
 
 **Cause.** Since PLUG-6 the condition is bound to all columns (`sql/src/copy.rs`), and tested before the generated ones are computed.
 
-**Open.**
+**Fix.** Such a condition is refused with `42P10`, as in PostgreSQL.
 
 **Tests.** `--case QUILL-7`.

@@ -6,6 +6,6 @@
 
 **Cause.** By reading: a new function's owner is stored as a fact of the rights, and `may_limit_readers` (`tables/src/derive/governing.rs`) takes every fact about a function as able to limit the readers of every table.
 
-**Open.**
+**Fix.** Rights count only on the table, its schema, views and `SECURITY DEFINER` functions.
 
 **Tests.** `--case QUILL-8`.

@@ -1,6 +1,6 @@
 """The WHERE of COPY FROM does not take a generated column for NULL."""
 import psycopg
-from rig import case, connect, expected_failure
+from rig import case, connect
 
 
 def copies_where(f, condition):
@@ -15,7 +15,6 @@ def copies_where(f, condition):
         f.expect((got := depot.rows("SELECT metres FROM rails")) == [(2,)], f"copied: it has succeeded, and the table has {got}")
 
 
-@expected_failure
 @case("wrong", "QUILL-7")
 def copy_whose_condition_reads_a_generated_column_is_right_or_refused(f):
     copies_where(f, "centimetres > 100")

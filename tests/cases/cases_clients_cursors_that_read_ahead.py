@@ -1,5 +1,5 @@
 """A row that a cursor has made during an earlier FETCH is guarded like one that it makes now."""
-from rig import case, expected_failure, listed
+from rig import case, listed
 
 SCHEMA = ["CREATE TABLE salaries (id int, region int NOT NULL, pay int)", "SELECT siding.set_scope_column('salaries', 'region')",
           "INSERT INTO salaries VALUES (1, 2, 41000), (2, 2, 42000)", "CREATE TABLE log (pay int)", "CREATE TABLE staff AS SELECT generate_series(1, 2) id",
@@ -21,7 +21,6 @@ def logs_a_salary(f, order):
     f.expect(state == "42501" and not found, f"private: the block gave {state}, and a tablet of another region has {found}")
 
 
-@expected_failure
 @case("hole", "QUILL-5")
 def private_value_from_the_second_row_of_a_sorted_cursor_stays_off_tablets(f):
     logs_a_salary(f, "ORDER BY 1")
@@ -43,7 +42,6 @@ def both_take_five(f, order):
     f.expect(found == 100 - 5 * states.count(None), f"each counts: {states.count(None)} nodes took 5 of 100, {found} are left, and the lists have {entries}")
 
 
-@expected_failure
 @case("loss", "QUILL-5")
 def subtractions_from_the_second_row_of_a_sorted_cursor_count_or_fail(f):
     both_take_five(f, "ORDER BY 1")

@@ -1,7 +1,7 @@
 """The export copies a table's changes or fails, whatever rights its login has, and whenever it loses them."""
 import subprocess
 
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_photos import postgres
 from steps_roles import url_for, users
 
@@ -30,7 +30,6 @@ def follows_with(f, privilege):
         expect_all_or_failure(f, export(f, depot, url), theirs)
 
 
-@expected_failure
 @case("loss", "QUILL-3")
 def export_whose_login_may_read_each_column_follows_the_table_or_fails(f):
     follows_with(f, "SELECT (id)")
@@ -58,7 +57,6 @@ def round_that_waits(f, meanwhile):
         expect_all_or_failure(f, export(f, depot, url), theirs)
 
 
-@expected_failure
 @case("loss", "QUILL-4")
 def export_makes_up_for_a_round_during_which_its_right_was_revoked(f):
     round_that_waits(f, ["REVOKE SELECT ON jobs FROM reader"])

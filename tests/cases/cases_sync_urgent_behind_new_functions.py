@@ -1,5 +1,5 @@
 """An urgent row passes a backlog that has a new function in it, if its table has nothing to do with that."""
-from rig import Profile, case, expected_failure, until
+from rig import Profile, case, until
 from steps_roles import users
 
 
@@ -13,7 +13,6 @@ def alarm_behind(f, statement):
     f.expect(got == [(1, 0)], f"passes: the tablet has {got} alarms and pages")
 
 
-@expected_failure
 @case("wrong", "QUILL-8")
 def urgent_row_passes_a_backlog_with_an_unrelated_new_function(f):
     alarm_behind(f, "CREATE FUNCTION one() RETURNS int RETURN 1")
