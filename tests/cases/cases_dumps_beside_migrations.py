@@ -80,7 +80,6 @@ def read_across_a_new_mode(f, mode):
     f.expect(got == [(1,), (2,), (3,)], f"snapshot: the reader has {got}, and a new one {depot.rows('TABLE queue')}")
 
 
-@expected_failure
 @case("wrong", "OFFICE-12")
 def earlier_snapshot_has_the_rows_of_a_table_that_is_made_local(f):
     """The reader takes the new schema, and so looks for local rows, which its snapshot lacks."""

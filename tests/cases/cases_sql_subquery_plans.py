@@ -3,7 +3,7 @@ import threading
 
 import psycopg
 
-from rig import answer, case, connect, expected_failure, until
+from rig import answer, case, connect, until
 from steps_photos import ATTACH, go_offline, jpeg
 
 JOBS = ["CREATE TABLE jobs (id int PRIMARY KEY, crew text, note text)", "INSERT INTO jobs SELECT generate_series(1, 1000)",
@@ -34,7 +34,6 @@ def volatile_lists(f, ending):
     f.expect(count == 10, f"ten at random: {count} were updated")
 
 
-@expected_failure
 @case("wrong", "PLAN-1")
 def volatile_list_is_computed_once_although_the_row_has_changed(f):
     volatile_lists(f, "COMMIT")
@@ -66,7 +65,6 @@ def previous_readings(f, asset, wanted):
     f.expect(got == wanted, f"ends: {got} by {[row[0].split('  (')[0].strip() for row in node.rows('EXPLAIN ' + sql)]}")
 
 
-@expected_failure
 @case("stuck", "PLAN-2")
 def previous_reading_is_found_although_one_asset_has_a_third(f):
     previous_readings(f, "CASE WHEN g % 3 = 0 THEN 0 ELSE g / 3 + 1 END", 199_999)
@@ -85,7 +83,6 @@ def summary(f, columns):
     f.expect(got == [("300000",) * columns], f"answers: {got}")
 
 
-@expected_failure
 @case("stuck", "PLAN-3")
 def report_with_sixteen_indexed_subqueries_fits_in_memory(f):
     summary(f, 16)
@@ -113,7 +110,6 @@ def own_photographs(f, count):
     f.expect(got == [("2",)], f"taken twice: {got}")
 
 
-@expected_failure
 @case("stuck", "PLAN-4")
 def query_of_a_large_table_needs_only_its_own_rows_attachments(f):
     own_photographs(f, 100_000)
@@ -122,3 +118,41 @@ def query_of_a_large_table_needs_only_its_own_rows_attachments(f):
 @case("held")
 def query_of_a_small_table_needs_only_its_own_rows_attachments(f):
     own_photographs(f, 1_000)
+
+
+@case("wrong", "PLAN-1")
+def volatile_list_is_computed_once_for_a_delete_and_for_a_lock(f):
+    depot = f.add("depot")
+    depot.run(JOBS)
+    for job, sql in enumerate(["SELECT id FROM jobs WHERE id IN (SELECT * FROM take()) FOR UPDATE",
+                               "DELETE FROM jobs WHERE id IN (SELECT * FROM take()) RETURNING id"], 1):
+        given = beside_a_note(f, depot, sql, "COMMIT")
+        left = depot.one("SELECT count(*) FROM queue")
+        f.expect((given, left) == ([(job,)], 5 - job), f"taken once: {sql} gave {given}, and the queue has {left}")
+    plan = str(depot.rows("EXPLAIN UPDATE jobs SET crew = 'north' WHERE id IN (SELECT * FROM take())"))
+    f.expect("jobs_pkey" in plan, f"uses the key: {plan}")
+
+
+@case("stuck", "PLAN-4")
+def or_across_a_join_needs_only_its_own_rows_attachments(f):
+    own_photographs(f, 100_000)
+    sides = "(d.id = 2 AND d.crew = 'north' AND p.jpeg > '') OR (d.id = 4 AND d.crew = 'north' AND p.jpeg > '')"
+    got = answer(f.nodes[1], f"SELECT p.id FROM photos d JOIN photos p ON p.id = d.id WHERE {sides} ORDER BY 1")
+    f.expect(got == [("2",), ("4",)], f"either side: {got}")
+
+
+@case("wrong", "PLAN-1")
+def list_that_skips_locked_rows_stays_the_same_after_a_wait(f):
+    """The other transaction has the queue's first row, and has let it go by the time that the job is tested again."""
+    depot = f.add("depot")
+    depot.run(JOBS)
+    sql = "UPDATE jobs SET crew = 'north' WHERE id IN (SELECT id FROM queue ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id"
+    outcome = []
+    with connect(depot.port) as other:
+        other.execute("BEGIN; SELECT FROM queue WHERE id = 1 FOR UPDATE; UPDATE jobs SET note = 'seen' WHERE id = 2")
+        thread = threading.Thread(target=lambda: outcome.append(depot.rows(sql)))
+        thread.start()
+        f.require(until(lambda: depot.one("SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"), 30), "set-up: it waits")
+        other.execute("COMMIT")
+        thread.join(60)
+    f.expect(outcome == [[(2,)]], f"taken once: the crew got {outcome}")

@@ -5,7 +5,7 @@ from steps_strict import commit_unconfirmed
 from steps_sync import DEFECTS, comes_to, founder
 
 
-def drop_after_a_doubt(f, is_settled):
+def drop_after_a_doubt(f, is_settled, asks_for_author=True):
     depot = founder(f, *DEFECTS)
     tablet = f.add("tablet", [depot], (1,), flags=["--strict"])
     f.settle()
@@ -17,7 +17,8 @@ def drop_after_a_doubt(f, is_settled):
     else:
         tablet.heal(LAN)
     comes_to(f, "set-up", depot, "SELECT note FROM defects", [("cracked",)])
-    comes_to(f, "author", depot, "SELECT _written_by FROM defects", [("tablet",)], 0)
+    if asks_for_author:
+        comes_to(f, "author", depot, "SELECT _written_by FROM defects", [("tablet",)], 0)
     depot.rows("DROP TABLE defects")
     comes_to(f, "kept", depot, "SELECT row_data->>'note' FROM siding.removed", [("cracked",)], 3)
 
@@ -26,6 +27,11 @@ def drop_after_a_doubt(f, is_settled):
 @case("loss", "YARD-9")
 def drop_keeps_nothing_of_a_tablets_settled_transaction(f):
     drop_after_a_doubt(f, is_settled=True)
+
+
+@case("loss", "YARD-9")
+def drop_keeps_a_settled_transaction_whoever_is_named_as_its_writer(f):
+    drop_after_a_doubt(f, is_settled=True, asks_for_author=False)
 
 
 @case("held")

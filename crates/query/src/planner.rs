@@ -106,6 +106,7 @@ impl Planned {
             answers: RefCell::default(),
             effort: Cell::new(0),
             runs: Cell::new(1.0),
+            hashed_rows: Cell::new(0.0),
             uses: RefCell::default(),
             copied: Cell::new(0),
             subqueries: bound.subqueries.iter().map(|_| OnceCell::new()).collect(),
@@ -150,6 +151,8 @@ struct Planner<'a> {
     effort: Cell<usize>,
     /// How often the subquery that is being planned will be run, if that is known.
     runs: Cell<f64>,
+    /// How many rows the subqueries that are run often, and have been planned, keep in hash tables.
+    hashed_rows: Cell<f64>,
     /// How often each slot is read in the tree whose columns are being deferred.
     uses: RefCell<BTreeMap<Slot, usize>>,
     /// How many parts the plan has gained by copies of large columns.
@@ -528,6 +531,13 @@ impl Planner<'_> {
         self.runs.set(runs);
         let repeated = self.plan_subquery(id);
         self.runs.set(1.0);
+        repeated.node.walk(&mut |node| {
+            if let (Step::Join(join), [_, hashed]) = (&node.step, &node.inputs[..])
+                && join.hash.is_some()
+            {
+                self.hashed_rows.update(|rows| rows + hashed.estimate.rows);
+            }
+        });
         repeated
     }
 

@@ -23,11 +23,12 @@ pub fn is_plain(condition: &Expr) -> bool {
     }
 }
 
-/// The plain terms that all branches of an OR have, and what is left of the OR without them, if anything.
-pub fn factor(branches: &[Expr]) -> (Vec<Expr>, Option<Expr>) {
+/// The wanted plain terms that all branches of an OR have, and what is left of the OR without them, if anything.
+pub fn factor(branches: &[Expr], is_wanted: impl Fn(&Expr) -> bool) -> (Vec<Expr>, Option<Expr>) {
     let mut branches = Vec::from_iter(branches.iter().map(|it| it.clone().conjuncts()));
     let mut common = branches.first().cloned().unwrap_or_default();
-    common.retain(|term| is_plain(term) && branches.iter().all(|branch| branch.contains(term)));
+    common.retain(|term| is_plain(term) && is_wanted(term));
+    common.retain(|term| branches.iter().all(|branch| branch.contains(term)));
     for branch in &mut branches {
         branch.retain(|term| !common.contains(term));
     }

@@ -191,14 +191,16 @@ impl<'a> Region<'a> {
         if self.writers(&condition.expr.columns()).count_ones() < 2 {
             return self.conditions.push(condition);
         }
-        let (common, rest) = factor(branches);
+        let (common, rest) = factor(branches, |it| planner.is_harmless(it));
         self.add_conditions(&common, owner);
         let Some(rest) = rest else { return };
         let (reads, mut derived_share) = (self.writers(&rest.columns()), 1.0);
         for index in 0..self.members.len() {
             let member = &self.members[index];
             let may_lose_rows = owner.map_or(member.kind == JoinKind::Inner, |it| it == index);
-            let is_own = |part: &Expr| self.writers(&part.columns()) == 1 << index;
+            let is_own = |part: &Expr| {
+                self.writers(&part.columns()) == 1 << index && planner.is_harmless(part)
+            };
             if may_lose_rows
                 && reads != 1 << index
                 && let Some(filter) = plain_part(&rest, &is_own)

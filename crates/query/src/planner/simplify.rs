@@ -6,12 +6,12 @@
 
 use std::collections::BTreeSet;
 
-use siding_values::{Category, Context, Expr, ExprKind, Value, Volatility};
+use siding_values::{Category, Context, Expr, ExprKind, Text, Value, Volatility};
 
 use super::statistics::is_known_early;
 use crate::plan::{
-    CommonTable, FIRST_HOISTED, JoinKind, Node, Plan, Step, Subquery, SubqueryKind, is_volatile,
-    reads_any, substitute,
+    CommonScan, CommonTable, FIRST_HOISTED, JoinKind, Node, Plan, Step, Subquery, SubqueryKind,
+    is_volatile, reads_any, substitute,
 };
 
 /// How many subqueries of one WHERE become joins. Each makes the plan taller.
@@ -20,6 +20,8 @@ const JOIN_LIMIT: usize = 16;
 const HOISTED_LIMIT: usize = 64;
 
 pub fn simplify(plan: &mut Plan, context: &dyn Context) {
+    let mut may_recheck = false;
+    plan.walk(&mut |node| may_recheck |= matches!(node.step, Step::Lock(_) | Step::Write(_)));
     let Plan {
         root,
         subqueries,
@@ -41,6 +43,11 @@ pub fn simplify(plan: &mut Plan, context: &dyn Context) {
             .flatten()
             .for_each(|subquery| inline(&mut subquery.node, common_tables));
         inline(root, common_tables);
+    }
+    if may_recheck {
+        for subquery in subqueries.iter_mut().flatten() {
+            keep_volatile_list(subquery, common_tables);
+        }
     }
     rewrite(root, subqueries, hoisted, &mut BTreeSet::new(), context);
     common_tables.iter_mut().flatten().for_each(|table| {
@@ -68,6 +75,36 @@ pub fn simplify(plan: &mut Plan, context: &dyn Context) {
     if !matches!(root.step, Step::Unit) || !subqueries.is_empty() {
         outputs.iter_mut().for_each(|output| fold(output, context));
     }
+}
+
+/// Makes a volatile list under `IN` a query of WITH, whose rows are kept. It may become a join, and a row that is tested
+/// again after a wait is then tested by the subquery itself, which must find the same rows.
+fn keep_volatile_list(subquery: &mut Subquery, tables: &mut Vec<Option<CommonTable>>) {
+    // Which rows are locked, or skipped, depends on other sessions.
+    let mut may_vary = subquery.volatile;
+    (subquery.node).walk(&mut |node| may_vary |= matches!(node.step, Step::Lock(_)));
+    if subquery.kind != SubqueryKind::Any || !may_vary || !subquery.outer.is_empty() {
+        return;
+    }
+    let mut slots = subquery.result.columns();
+    slots.retain(|slot| !subquery.operands.contains(slot));
+    let name = Text::from("list");
+    let reader = Node {
+        height: subquery.node.height + 1,
+        ..Node::leaf(Step::Common(CommonScan {
+            id: tables.len(),
+            name: name.clone(),
+            slots: slots.clone(),
+            outer: Vec::new(),
+        }))
+    };
+    tables.push(Some(CommonTable {
+        name,
+        node: std::mem::replace(&mut subquery.node, reader),
+        slots,
+        inline: false,
+        is_rechecked: false,
+    }));
 }
 
 fn inline(node: &mut Node, tables: &mut [Option<CommonTable>]) {

@@ -172,7 +172,9 @@ impl Snapshot {
         let Some((head, write)) = self.head_of_author(document, cell)? else {
             return Ok(document.is_local());
         };
-        let is_own_head = head.origin.node == node && head.signature.is_none();
+        // With no head of the author's, this is that of whoever placed the cell, as by settling a transaction.
+        let is_authors = head.origin.writer() == write.author;
+        let is_own_head = is_authors && head.origin.node == node && head.signature.is_none();
         let is_covered = head.origin.writer() == cell.place.writer || head.covers(write);
         Ok((is_own_head && is_covered) || document.is_local())
     }
