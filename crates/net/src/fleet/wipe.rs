@@ -49,7 +49,11 @@ pub fn mark_wiped(folder: &Path) -> io::Result<()> {
 /// Whether the folder has a key, and its marker is not known to be that node's.
 pub fn has_other_node_than_wiped(folder: &Path) -> io::Result<bool> {
     match fs::read(folder.join(KEY_FILE)) {
-        Ok(key) => Ok(fs::read(folder.join(WIPED))? != hash_of(&key).as_bytes()),
+        Ok(key) => {
+            let marker = fs::read(folder.join(WIPED))?;
+            // 0.7.0 wrote the hash as bytes.
+            Ok(marker != hash_of(&key).as_bytes() && marker != blake3::hash(&key).as_bytes())
+        }
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         Err(error) => Err(error),
     }
