@@ -75,6 +75,15 @@ struct Contents {
     shares: BTreeMap<(NodeId, ScopeId), usize>,
     /// The numbers of those that are gone, and are still stored.
     dropped: Vec<u64>,
+    /// Of those that [`Shelf::clear`] has dropped in this run.
+    traces: Vec<Trace>,
+}
+
+/// What a parcel has brought, without its values. Later ones may rest on that.
+struct Trace {
+    spans: Vec<Span>,
+    dots: DotSet,
+    since: u64,
 }
 
 impl Contents {
@@ -158,7 +167,12 @@ impl Shelf {
 
     /// Whether the transactions at the positions `after + 1..=through` have come in its parcels.
     pub(crate) fn has_dots(&self, lane: Lane, after: Seq, through: Seq) -> bool {
-        let dots = &self.contents.lock().dots;
+        let contents = self.contents.lock();
+        if contents.traces.is_empty() {
+            return contents.dots.contains_range(lane, after, through);
+        }
+        let mut dots = contents.dots.clone();
+        (contents.traces.iter()).for_each(|it| dots.insert_all(&it.dots));
         dots.contains_range(lane, after, through)
     }
 
@@ -206,19 +220,28 @@ impl Shelf {
     pub(crate) fn tidy(&self) -> Result<()> {
         let _in_order = self.storing.lock();
         let (snapshot, now) = (self.store.snapshot(), (self.store.options().clock)());
+        let stays =
+            |since, spans: &[Span]| now.saturating_sub(since) <= LIFE && holds(&snapshot, spans);
         for (number, parcel) in self.after(0) {
-            if now.saturating_sub(parcel.since) > LIFE || !holds(&snapshot, &parcel.frame.spans) {
+            if !stays(parcel.since, &parcel.frame.spans) {
                 self.contents.lock().remove(number);
             }
         }
+        (self.contents.lock().traces).retain(|it| stays(it.since, &it.spans));
         self.write(ParcelWrites::default())
     }
 
     /// Drops every parcel, since one may have a value that has been overwritten.
     pub(crate) fn clear(&self) -> Result<()> {
         let _in_order = self.storing.lock();
-        for (number, _) in self.after(0) {
-            self.contents.lock().remove(number);
+        for (number, parcel) in self.after(0) {
+            let mut contents = self.contents.lock();
+            contents.remove(number);
+            contents.traces.push(Trace {
+                spans: parcel.frame.spans.to_vec(),
+                dots: parcel.frame.early.dots.clone(),
+                since: parcel.since,
+            });
         }
         self.write(ParcelWrites::default())
     }
