@@ -37,6 +37,8 @@ enum Referent {
     Field(usize),
     /// The fields that the values of a `ROW(...)` or a string go to, which are matched by position.
     Fields(Vec<Referent>),
+    /// How many columns tell rows apart, in DISTINCT or a set operation.
+    Width(usize),
     /// `None` for a built-in one, which the types of its arguments choose.
     Function(Option<Oid>),
 }
@@ -140,6 +142,11 @@ impl Binder<'_> {
 
     pub(super) fn note_star(&mut self, columns: &[Column]) {
         self.note(|_| Referent::Star(columns.iter().map(|it| it.label).collect()));
+    }
+
+    /// Here it does matter if a `*` gains a column.
+    pub(super) fn note_compared_rows(&mut self, width: usize) {
+        self.note(|_| Referent::Width(width));
     }
 
     pub(super) fn note_whole_row(&mut self, item: &Item) {

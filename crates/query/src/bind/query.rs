@@ -89,6 +89,7 @@ impl Binder<'_> {
         };
         let columns = self.shared_columns(&operands, name)?;
         if operator != SetOperator::Union || !all {
+            self.note_compared_rows(columns.len());
             columns
                 .iter()
                 .try_for_each(|column| check_equality(&column.expr.ty))?;

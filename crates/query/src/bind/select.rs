@@ -41,6 +41,9 @@ impl Binder<'_> {
         }
         self.name_windows(&select.windows)?;
         let mut columns = self.targets(Place::SELECT_LIST, &select.targets)?;
+        if select.distinct == ast::Distinct::Rows {
+            self.note_compared_rows(columns.len());
+        }
         self.tell_volatile_columns_apart(&mut columns);
         let remembered = self.level().subqueries.take();
         let mut node = source.filter(self.filter(&select.filter)?);

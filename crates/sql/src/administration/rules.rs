@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use siding_tables::catalog::{Mode, ScopeRule};
 use siding_tables::{Catalog, Oid, Table};
 use siding_values::{
-    Call, Context, NoSession, Result, Type, Value, quote_identifier, quote_literal,
+    Call, Context, Error, NoSession, Result, Type, Value, error, quote_identifier, quote_literal,
 };
 
 use super::duplicates::SET_ASIDE;
@@ -59,16 +59,16 @@ impl Rule<'_> {
         is_rival == Some(true)
     }
 
-    /// Whether it has no effect, and its call would be refused. Its table may have lost its scopes, or a column its type.
-    fn has_lapsed(&self, runner: &Runner) -> bool {
+    /// Why it has no effect, and its call would be refused. Its table may have lost its scopes, or a column its type.
+    fn fault(&self, runner: &Runner) -> Option<Error> {
         let table = self.table;
         match (self.name, self.condition, table.retention_rule()) {
-            ("priority", Some(sql), _) => runner.priority_condition(table, sql).is_err(),
+            ("priority", Some(sql), _) => runner.priority_condition(table, sql).err(),
             ("retention", _, Some((rule, position))) => {
                 let unless = rule.unless.as_deref();
-                (runner.check_retention(table, &table.columns[position], unless)).is_err()
+                (runner.check_retention(table, &table.columns[position], unless)).err()
             }
-            _ => false,
+            _ => None,
         }
     }
 
@@ -182,10 +182,21 @@ pub(super) fn all(catalog: &Catalog) -> Vec<Rule<'_>> {
 
 /// Those of them that a dump has.
 pub(super) fn all_to_dump<'a>(runner: &Runner, catalog: &'a Catalog) -> Result<Vec<Rule<'a>>> {
-    let mut rules = all(catalog);
-    rules.retain(|it| !it.has_lapsed(runner));
-    // A cancellation makes any condition fail.
-    runner.check_interrupt()?;
+    let mut rules = Vec::new();
+    for rule in all(catalog) {
+        let Some(fault) = rule.fault(runner) else {
+            rules.push(rule);
+            continue;
+        };
+        // A cancellation makes any condition fail.
+        runner.check_interrupt()?;
+        let (name, table) = (rule.name, &rule.table.name);
+        runner.warn(error!(
+            WARNING,
+            "the {name} rule of table \"{table}\" has no effect, and is left out: {}",
+            fault.message
+        ));
+    }
     Ok(rules)
 }
 

@@ -12,6 +12,7 @@ use siding_tables::{Catalog, Oid, Table, TableLock};
 use siding_values::{Error, Result, Type, bail, error};
 
 use super::bound_body::selection;
+use super::recheck::{is_verdict, unless_forbidden};
 use crate::roles::needs_feature;
 use crate::runner::Runner;
 
@@ -189,8 +190,20 @@ impl Runner {
         Ok(roles)
     }
 
+    /// Why a stored condition no longer works, if that is so on every node and at any moment.
+    pub(crate) fn fault_of_condition(
+        &self,
+        table: &Table,
+        condition: &PolicyCondition,
+    ) -> Option<Error> {
+        let outcome = self
+            .check_condition(table, condition)
+            .or_else(unless_forbidden);
+        outcome.err().filter(is_verdict)
+    }
+
     /// Fails if a stored condition no longer works, as after a fork.
-    pub(crate) fn check_condition(&self, table: &Table, condition: &PolicyCondition) -> Result<()> {
+    pub(super) fn check_condition(&self, table: &Table, condition: &PolicyCondition) -> Result<()> {
         let catalog = self.catalog();
         let is_there = |it: &Oid| *it == table.oid || table.position_of(*it).is_some();
         if !condition.inputs.iter().all(is_there) {

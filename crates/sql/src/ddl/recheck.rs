@@ -79,7 +79,7 @@ pub(super) fn is_verdict(error: &Error) -> bool {
 }
 
 /// Code that [a node with scopes wrote](crate::scoped_authors) is refused here, and may work on that node.
-fn unless_forbidden(error: Error) -> Result<()> {
+pub(super) fn unless_forbidden(error: Error) -> Result<()> {
     match error.state {
         SqlState::INSUFFICIENT_PRIVILEGE => Ok(()),
         _ => Err(error),

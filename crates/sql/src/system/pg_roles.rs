@@ -53,7 +53,7 @@ impl Reader<'_> {
     /// that the dump can name is a superuser.
     pub(super) fn is_dumped_without_owner(&self, object: Oid) -> bool {
         let rights = &self.rights;
-        if !self.runner.values().is_dumping() || !rights.is_enabled() {
+        if !self.runner.values().is_dumping() {
             return false;
         }
         match (rights.stated_owner(object), self.catalog.function(object)) {
@@ -62,7 +62,11 @@ impl Reader<'_> {
             (None, Some(function)) => {
                 let name = function.routine.owner.as_ref();
                 let named = name.and_then(|it| rights.role_named(it));
-                named.is_none_or(|it| rights.has(it, Attribute::Superuser))
+                // Until the feature is enabled, no owner is recorded even for a superuser's own.
+                let is_due_to_lend = || {
+                    !rights.is_enabled() && self.runner.is_own_function(function).unwrap_or(false)
+                };
+                named.is_none_or(|it| rights.has(it, Attribute::Superuser) && !is_due_to_lend())
             }
             (None, None) => false,
         }

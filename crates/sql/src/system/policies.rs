@@ -78,7 +78,7 @@ impl Reader<'_> {
         let (runner, table) = (self.runner, self.catalog.table(policy.table)?);
         // It allows no row here. Where it was restored, its text might bind to other columns, or leave the table with no such policy.
         if runner.values().is_dumping()
-            && let Err(error) = runner.check_condition(table, condition)
+            && let Some(error) = runner.fault_of_condition(table, condition)
         {
             let (policy, table) = (&policy.name, &table.name);
             runner.warn(siding_values::error!(
