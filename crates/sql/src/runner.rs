@@ -204,6 +204,12 @@ impl Runner {
         self.modes().read_only && self.values().is_dumping()
     }
 
+    /// Before any statement. A restore asks for all rows too, and must not see what it hides again.
+    pub fn show_hidden_rows_to_dump(&self) {
+        let is_dump = self.values().wants_all_rows && self.is_pg_dump();
+        self.transaction.show_hidden_rows(is_dump);
+    }
+
     /// Before any statement: the stable functions that it calls must see all that earlier statements wrote.
     ///
     /// A stable function's own statements go on reading its caller's snapshot.
@@ -326,6 +332,12 @@ impl Runner {
             bail!(
                 ACTIVE_SQL_TRANSACTION,
                 "transaction read-write mode must be set before any query"
+            );
+        }
+        if new.isolation != old.isolation && self.in_savepoint.get() {
+            bail!(
+                ACTIVE_SQL_TRANSACTION,
+                "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction"
             );
         }
         if new.isolation() != old.isolation() {
