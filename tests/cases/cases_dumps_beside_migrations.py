@@ -3,7 +3,7 @@ import subprocess
 
 import psycopg
 
-from rig import case, connect, expected_failure, until
+from rig import case, connect, until
 from steps_client import url_of
 from steps_photos import postgres
 
@@ -55,7 +55,6 @@ def import_beside_a_migration(f, is_open):
         f.expect(got in ([(1, 2), (2, 4)], [(1, 50), (2, 100)]), f"snapshot: the depot has {got}, and the import said {said.splitlines()[-1]!r}")
 
 
-@expected_failure
 @case("loss", "OFFICE-11")
 def import_that_begins_while_a_column_is_being_replaced_has_its_old_or_new_values(f):
     """It takes a new snapshot if a table was replaced before its lock, but not if a column was."""
@@ -80,7 +79,6 @@ def read_across_a_new_mode(f, mode):
     f.expect(got == [(1,), (2,), (3,)], f"snapshot: the reader has {got}, and a new one {depot.rows('TABLE queue')}")
 
 
-@expected_failure
 @case("wrong", "OFFICE-12")
 def earlier_snapshot_has_the_rows_of_a_table_that_is_made_local(f):
     """The reader takes the new schema, and so looks for local rows, which its snapshot lacks."""

@@ -61,6 +61,16 @@ def dumped_body_with_parameters_goes_on_calling_the_same_overload(f):
     f.expect(got == [[("numeric",)]] * 2 and not complaint, f"same: {got} {complaint}")
 
 
+@case("loss", "BOUND-11")
+def dump_restores_a_body_with_an_upsert(f):
+    """A dump has the routine before the key that its ON CONFLICT needs."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE counts (id int PRIMARY KEY, n int)", "INSERT INTO counts VALUES (1, 1)",
+               "CREATE PROCEDURE add(id int) BEGIN ATOMIC INSERT INTO counts VALUES (id, 1) ON CONFLICT (id) DO UPDATE SET n = counts.n + 1; END"])
+    new, complaint = restored(f, depot)
+    f.expect(not complaint and not new.state("CALL add(1)") and answer(new, "TABLE counts") == [("1", "2")], f"restores: {complaint}")
+
+
 @case("wrong", "OFFICE-3")
 def children_keep_their_scopes_through_a_mode_and_a_dump_after_their_key_was_dropped_for_good(f):
     depot, tablet = f.pair(*DEFECTS, *PHOTOS, "INSERT INTO photos VALUES (1, 1), (2, 2)", "ALTER TABLE photos DROP CONSTRAINT to_defects", scopes=(3,))

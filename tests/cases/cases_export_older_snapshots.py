@@ -20,7 +20,6 @@ def report_spans(f, migration):
         f.expect(found == (2, 12), f"whole: the report has {found} for the open defects and their depth, and the depot always had (2, 12)")
 
 
-@expected_failure
 @case("wrong", "PLUG-1")
 def report_in_postgresql_keeps_the_values_of_a_varchar_that_is_lengthened(f):
     report_spans(f, "ALTER TABLE defects ALTER status TYPE varchar(40)")

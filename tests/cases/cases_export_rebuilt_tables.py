@@ -1,7 +1,7 @@
 """The export's first copy ends, although jobs keep dropping small tables and making them again."""
 import threading
 
-from rig import case, connect, expected_failure, until
+from rig import case, connect, until
 from steps_client import running, said, url_of
 from steps_photos import postgres
 
@@ -31,7 +31,6 @@ def copies_beside(f, refresh):
         it.join()
 
 
-@expected_failure
 @case("stuck", "PLUG-4")
 def export_catches_up_beside_jobs_that_drop_their_tables_and_make_them_again(f):
     copies_beside(f, "DROP TABLE {0}; CREATE TABLE {0} AS SELECT 1 AS total")

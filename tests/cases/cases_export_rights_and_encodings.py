@@ -3,7 +3,7 @@ import subprocess
 
 import psycopg
 
-from rig import case, expected_failure
+from rig import case
 from steps_client import export_once
 from steps_photos import postgres
 from steps_roles import JOBS, as_role, url_for, users
@@ -55,7 +55,6 @@ def export_to_an_old_warehouse(f, note):
             f.expect(has_table and warehouse.execute("SELECT FROM notes WHERE id = 1").rowcount, f"exports: not even the other row; {done.stderr[-250:]}")
 
 
-@expected_failure
 @case("stuck", "OFFICE-10")
 def export_outlives_a_character_that_the_warehouses_encoding_lacks(f):
     """The row is to be kept aside as JSON, which has the same character. So every round fails."""

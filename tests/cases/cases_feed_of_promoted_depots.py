@@ -1,5 +1,5 @@
 """A regional depot keeps its feed and its history while it fetches the scopes that it has been given."""
-from rig import Profile, answer, case, expected_failure, until
+from rig import Profile, answer, case, until
 from steps_client import running, said, url_of
 from steps_photos import postgres
 
@@ -31,7 +31,6 @@ def exports_through(f, change):
         f.expect(has_all, f"export: PostgreSQL stays behind, and the export's status is {export.poll()}: {said(f)}")
 
 
-@expected_failure
 @case("stuck", "PLUG-2")
 def export_goes_on_while_its_regional_depot_is_promoted(f):
     exports_through(f, PROMOTE)
@@ -59,7 +58,6 @@ def records_through(f, change):
     f.expect(found == [("t",)], f"feed: {found}")
 
 
-@expected_failure
 @case("promise", "PLUG-2")
 def regional_depot_keeps_its_history_while_it_is_promoted(f):
     records_through(f, PROMOTE)

@@ -55,6 +55,13 @@ def migrations_that_leave_each_name_its_meaning_are_not_refused(f):
     f.expect((got := answer(depot, "SELECT id, any_ids() FROM stale")) == [("1", "t")], f"kept: {got}")
 
 
+@case("held", "REPORTS-10")
+def whole_rows_of_a_function_have_the_names_that_its_table_has_now(f):
+    depot = f.add("depot")
+    depot.run([*CREWS, "CREATE VIEW gone AS SELECT to_jsonb(d) ? 'number' FROM disbanded() d", "ALTER TABLE crews RENAME crew TO number"])
+    f.expect((got := answer(depot, "TABLE gone")) == [("t",)], f"as-postgresql: {got}")
+
+
 @case("wrong", "BOUND-5")
 def views_and_policies_depend_on_the_extension_whose_function_they_call(f):
     depot = f.add("depot")

@@ -54,6 +54,17 @@ pub(crate) fn tables(depot: &mut impl GenericClient) -> Result<Vec<Table>> {
     Ok(rows.iter().map(Table::from_row).collect::<Result<_, _>>()?)
 }
 
+/// Has the snapshot keep its schema whatever is altered or dropped meanwhile, as it does with the settings of a dump.
+pub(crate) fn keep_schema(snapshot: &mut Transaction) -> Result<()> {
+    Ok(snapshot.batch_execute("SET LOCAL search_path = ''")?)
+}
+
+/// The tables that it has gone by since then. To a dump, the labels would tell of the listed rows too, which takes long.
+pub(crate) fn kept_tables(snapshot: &mut Transaction) -> Result<Vec<Table>> {
+    snapshot.batch_execute("SET LOCAL search_path = pg_catalog")?;
+    tables(snapshot)
+}
+
 /// Fails if the login may not read one of the `tables`, whose changes the feed would then leave out.
 pub(crate) fn check_readable(snapshot: &mut Transaction, tables: &[Table]) -> Result<()> {
     let query = "

@@ -104,6 +104,7 @@ impl Export {
             return Ok(Round::Overtaken);
         }
 
+        depot::keep_schema(&mut snapshot)?;
         depot::check_readable(&mut snapshot, &self.tables)?;
         let has_money = |table: &&Table| table.types.iter().any(|it| it.starts_with("money"));
         if !self.has_cents
@@ -158,11 +159,14 @@ impl Export {
             Ok(())
         };
         let copied = copy_all();
-        snapshot.rollback()?;
-
         // A table that is newer than the snapshot is the next round's business.
-        let copied_tables = std::mem::replace(&mut self.tables, depot::tables(&mut self.depot)?);
-        if copied_tables.iter().any(|it| !self.tables.contains(it)) {
+        let lacks_any = |now: &[Table]| self.tables.iter().any(|it| !now.contains(it));
+        let was_schema_kept = copied.is_ok() && !lacks_any(&depot::kept_tables(&mut snapshot)?);
+        snapshot.rollback()?;
+        let tables_now = depot::tables(&mut self.depot)?;
+        let is_overtaken = !was_schema_kept && lacks_any(&tables_now);
+        self.tables = tables_now;
+        if is_overtaken {
             return Ok(Round::Overtaken);
         }
         // A name can go and come back within a round.

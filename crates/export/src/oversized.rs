@@ -1,5 +1,5 @@
 //! Rows that cannot be copied. No page of PostgreSQL's holds hundreds of short values, its parser of XML is stricter than
-//! the depot's, and a large value may be lost.
+//! the depot's, its encoding may lack a character, and a large value may be lost.
 //!
 //! Such a row goes to `siding_export.oversized_rows` as JSON, in the same round, so that it stops nothing and is not lost.
 
@@ -140,9 +140,21 @@ pub(crate) fn keep(
         }
         json = read(&readable)?;
     }
-    let json = json.context("a value has just become unreadable")?;
+    let json = in_ascii(&json.context("a value has just become unreadable")?);
     let insert =
         "INSERT INTO siding_export.oversized_rows VALUES ($1, $2::text::uuid, $3::text::json)";
     round.execute(insert, &[&table.label(), &id, &json])?;
     Ok(())
+}
+
+/// The same JSON with escapes, since PostgreSQL may have refused the row for a character that its encoding lacks.
+fn in_ascii(json: &str) -> String {
+    let mut escaped = String::with_capacity(json.len());
+    for unit in json.encode_utf16() {
+        match u8::try_from(unit) {
+            Ok(byte) if byte.is_ascii() => escaped.push(byte.into()),
+            _ => escaped += &format!("\\u{unit:04x}"),
+        }
+    }
+    escaped
 }

@@ -133,7 +133,7 @@ fn define(
 }
 
 /// The actions of ALTER TABLE, in their order. A column that has changed its type is dropped and added again, since to convert it
-/// would show an empty table to a query whose snapshot is older.
+/// would show an empty table to a query whose snapshot is older. One that [is only widened](is_widened) stays.
 fn changes_of_columns(earlier: Option<&Table>, table: &Table) -> Vec<String> {
     let mut unmatched = Vec::from_iter(earlier.into_iter().flat_map(Table::definitions));
     let is_same_table = earlier.is_some_and(|it| it.oid == table.oid);
@@ -146,7 +146,8 @@ fn changes_of_columns(earlier: Option<&Table>, table: &Table) -> Vec<String> {
                     true => is_same_table && it.number == new.number,
                     false => it.name == new.name,
                 };
-                is_same && it.data_type == new.data_type
+                is_same
+                    && (it.data_type == new.data_type || is_widened(it.data_type, new.data_type))
             });
             *old = place.map(|it| unmatched.remove(it));
         }
@@ -157,6 +158,10 @@ fn changes_of_columns(earlier: Option<&Table>, table: &Table) -> Vec<String> {
     let mut last_actions = Vec::new();
     for (place, (old, new)) in pairs.iter().enumerate() {
         let name = escape_identifier(new.name);
+        if let Some(old) = old.as_ref().filter(|it| it.data_type != new.data_type) {
+            let old = escape_identifier(old.name);
+            actions.push(format!("ALTER {old} TYPE {}", new.data_type));
+        }
         match old {
             None => last_actions.push(format!("ADD {name} {}", new.data_type)),
             Some(old) if old.name == new.name => {}
@@ -170,4 +175,43 @@ fn changes_of_columns(earlier: Option<&Table>, table: &Table) -> Vec<String> {
     }
     actions.extend(last_actions);
     actions
+}
+
+/// Whether PostgreSQL changes a column from one type to the other without writing its rows, so that an older snapshot keeps its values.
+fn is_widened(old: &str, new: &str) -> bool {
+    /// The name without its brackets, and the numbers in those.
+    fn parts(data_type: &str) -> (String, Vec<i32>) {
+        let (name, rest) = data_type.split_once('(').unwrap_or((data_type, ")"));
+        let (numbers, suffix) = rest.split_once(')').unwrap_or_default();
+        let name = match [name, suffix].concat() {
+            name if name == "text" => "character varying".to_owned(),
+            name => name,
+        };
+        (
+            name,
+            numbers
+                .split(',')
+                .filter_map(|it| it.parse().ok())
+                .collect(),
+        )
+    }
+
+    const BOUNDED: [&str; 7] = [
+        "character varying",
+        "bit varying",
+        "numeric",
+        "time without time zone",
+        "time with time zone",
+        "timestamp without time zone",
+        "timestamp with time zone",
+    ];
+    let ((name, old), (new_name, new)) = (parts(old), parts(new));
+    let is_wider = match (&old[..], &new[..]) {
+        (_, []) => true,
+        ([old_limit, old_scale @ ..], [limit, scale @ ..]) => {
+            limit >= old_limit && scale == old_scale
+        }
+        ([], _) => false,
+    };
+    name == new_name && BOUNDED.contains(&&*name) && is_wider
 }

@@ -80,10 +80,11 @@ impl Import {
         let (source, mut tables) = Source::open(&options.from)?;
         let rules = Rules::new(&options, &source, &tables)?;
         let has_roles = target.takes_roles()?;
-        let (mut before, about_roles) = match has_roles {
+        let (mut before, mut about_roles) = match has_roles {
             true => roles::steps(&source, &mut target)?,
             false => Default::default(),
         };
+        about_roles.extend(roles::add_settings(&source, &mut target, &mut before)?);
         before.extend(dump::steps(&source.dump(
             Section::BeforeRows,
             &tables,
@@ -97,7 +98,7 @@ impl Import {
         for table in tables.iter().filter(|table| table.partitions.is_some()) {
             partitioned.push((
                 table.sql_name.clone(),
-                partitions::add_steps(&source, table, &mut before, &mut after)?,
+                partitions::add_steps(&source, (table, has_roles), &mut before, &mut after)?,
             ));
         }
         before.extend(after.extract_if(.., |step| rules.need(step)));

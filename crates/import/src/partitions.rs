@@ -25,7 +25,43 @@ struct Partition {
     /// Those that it does not share with its parent.
     unique_indexes: Vec<UniqueIndex>,
     other_rules: Vec<String>,
+    row_security: RowSecurity,
+    /// The statements that give it its owner and its grants.
+    rights: Vec<String>,
 }
+
+/// A partition's policies apply only where it is named, and a view can have none of its own.
+#[derive(Deserialize, PartialEq)]
+#[serde(rename_all = "snake_case")]
+enum RowSecurity {
+    Off,
+    /// The same as the table's, which a view with its reader's rights is under.
+    Shared,
+    Own,
+}
+
+/// For the partition `relid`.
+const ROW_SECURITY: &str = "(
+    SELECT CASE WHEN NOT own.relrowsecurity THEN 'off' WHEN count(DISTINCT rules) = 1 THEN 'shared' ELSE 'own' END
+    FROM pg_class own JOIN pg_class c ON c.oid IN (own.oid, pg_partition_root(own.oid)),
+    LATERAL (SELECT (c.relrowsecurity, c.relforcerowsecurity, ARRAY(
+        SELECT (polcmd, polpermissive, ARRAY(SELECT unnest(polroles) ORDER BY 1), pg_get_expr(polqual, polrelid),
+                pg_get_expr(polwithcheck, polrelid))::text
+        FROM pg_policy WHERE polrelid = c.oid ORDER BY 1))::text) guards (rules)
+    WHERE own.oid = relid GROUP BY own.relrowsecurity)";
+
+/// The same. The owner has only what its list says, if there is one.
+const RIGHTS: &str = "ARRAY(
+    SELECT sql FROM pg_class c, LATERAL (
+        SELECT 1, format('ALTER VIEW %s OWNER TO %s', relid, relowner::regrole)
+        UNION ALL SELECT 2, format('REVOKE ALL ON %s FROM %s', relid, relowner::regrole) WHERE relacl IS NOT NULL
+        UNION ALL SELECT 3, format('GRANT %s%s ON %s TO %s%s', privilege_type, place, relid,
+                                   coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'),
+                                   CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
+            FROM (SELECT '', relacl UNION ALL SELECT format(' (%I)', attname), attacl FROM pg_attribute
+                  WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped) lists (place, acl), aclexplode(acl)
+            WHERE privilege_type <> 'MAINTAIN') steps (rank, sql)
+    WHERE c.oid = relid ORDER BY rank, sql)";
 
 #[derive(Deserialize)]
 struct UniqueIndex {
@@ -37,7 +73,7 @@ struct UniqueIndex {
 /// Adds the steps that stand for the partitions of `table`, and names the rules of theirs that nothing stands for.
 pub(crate) fn add_steps(
     source: &Source,
-    table: &Table,
+    (table, has_roles): (&Table, bool),
     before: &mut Vec<Step>,
     after: &mut Vec<Step>,
 ) -> Result<Vec<String>> {
@@ -70,7 +106,8 @@ pub(crate) fn add_steps(
                       ('the default', a.atthasdef AND pg_get_expr(own.adbin, own.adrelid)
                                       IS DISTINCT FROM pg_get_expr(shared.adbin, shared.adrelid))) rules (rule, differs)
                   WHERE a.attrelid = relid AND p.attrelid = parentrelid AND differs
-                  ORDER BY 1) AS other_rules
+                  ORDER BY 1) AS other_rules,
+            {ROW_SECURITY} AS row_security, {RIGHTS} AS rights
          FROM pg_partition_tree({}) WHERE level > 0",
         literal(&table.sql_name)
     ))?;
@@ -90,6 +127,8 @@ pub(crate) fn add_steps(
         has_collated_bounds,
         unique_indexes,
         other_rules,
+        row_security,
+        rights,
     } in partitions
     {
         lost.extend(other_rules);
@@ -100,12 +139,32 @@ pub(crate) fn add_steps(
             lost.extend(unique_indexes.into_iter().map(|index| index.sql_name));
             continue;
         }
-        before.insert(place, Step {
-            object: format!("partition {sql_name}"),
-            sql: format!("CREATE VIEW {sql_name} AS SELECT {columns} FROM {parent} WHERE {condition} WITH CHECK OPTION; \
-                SECURITY LABEL FOR siding ON VIEW {sql_name} IS '[[\"partition\"]]'"),
-            is_required: false,
-        });
+        if row_security == RowSecurity::Own {
+            lost.push(format!(
+                "{sql_name} (its row-level security is not its table's)"
+            ));
+        } else {
+            let is_invoker = row_security == RowSecurity::Shared;
+            let options = if is_invoker {
+                " WITH (security_invoker)"
+            } else {
+                ""
+            };
+            let view = Step {
+                object: format!("partition {sql_name}"),
+                sql: format!(
+                    "CREATE VIEW {sql_name}{options} AS SELECT {columns} FROM {parent} WHERE {condition} WITH CHECK OPTION; \
+                    SECURITY LABEL FOR siding ON VIEW {sql_name} IS '[[\"partition\"]]'"
+                ),
+                is_required: false,
+            };
+            let rights = has_roles.then(|| Step {
+                object: format!("the rights on partition {sql_name}"),
+                sql: rights.join("; "),
+                is_required: false,
+            });
+            before.splice(place..place, [view].into_iter().chain(rights));
+        }
         for index in unique_indexes {
             let definition = index.definition.replacen(" ON ONLY ", " ON ", 1).replacen(
                 &format!(" ON {sql_name} "),

@@ -189,7 +189,8 @@ impl Findings {
     pub(crate) fn add_partitioned(&mut self, table: &str, lost: &[String]) {
         let mut reason = "it becomes one plain table, and its partitions views of that. ONLY and tableoid fail on the table, \
             and TRUNCATE on a view. A row that changes its partition fires only the triggers of UPDATE. \
-            The table's statement triggers fire for a view too. TG_TABLE_NAME is the table for those, and for a row whose partition is left out".to_owned();
+            The table's statement triggers fire for a view too. TG_TABLE_NAME is the table for those, and for a row whose partition is left out. \
+            A view uses the table with its owner's rights, or with its reader's if the partition has policies".to_owned();
         if !lost.is_empty() {
             reason = format!("{reason}. Left out: {}", lost.join(", "));
         }
@@ -214,10 +215,10 @@ impl Findings {
                 current_setting('timezone') AS time_zone,
                 (SELECT count(*) FROM pg_largeobject_metadata) AS large_objects,
                 ARRAY(SELECT rolname FROM pg_roles WHERE rolcanlogin AND oid <> 10 ORDER BY 1) AS logins,
-                ARRAY(SELECT unnest(setconfig) FROM pg_db_role_setting WHERE setdatabase IN (0, d.oid)) AS settings,
+                ARRAY(SELECT unnest(setconfig) FROM pg_db_role_setting WHERE setdatabase IN (0, d.oid) AND setrole = 0) AS settings,
                 ARRAY(SELECT name || '=' || reset_val FROM pg_settings WHERE name IN ({MEANINGFUL_SETTINGS})
                       AND reset_val <> CASE name WHEN 'default_text_search_config' THEN 'pg_catalog.english' ELSE boot_val END
-                      AND reset_val NOT IN ('Default', 'C', 'POSIX', 'C.UTF-8', 'C.utf8')
+                      AND source NOT IN ('user', 'database user') AND reset_val NOT IN ('Default', 'C', 'POSIX', 'C.UTF-8', 'C.utf8')
                       ORDER BY 1) AS server_settings,
                 ARRAY(SELECT p.oid::regprocedure::text FROM pg_proc p, pg_settings s
                     WHERE s.name = 'standard_conforming_strings' AND s.reset_val = 'off'

@@ -80,6 +80,57 @@ pub(crate) fn steps(source: &Source, target: &mut Target) -> Result<(Vec<Step>, 
     Ok((steps, findings))
 }
 
+#[derive(Deserialize)]
+struct Setting {
+    role: String,
+    sql_role: String,
+    /// Such as `app.tenant TO '7'`.
+    assignment: String,
+}
+
+/// Adds the steps that give the roles which `steps` create their settings. Gives the settings that are not copied.
+pub(crate) fn add_settings(
+    source: &Source,
+    target: &mut Target,
+    steps: &mut Vec<Step>,
+) -> Result<Vec<Finding>> {
+    // A list of names is stored as SQL has it. One for this database comes last, and so wins.
+    let settings: Vec<Setting> = source.rows(
+        r#"SELECT rolname AS role, quote_ident(rolname) AS sql_role, format('%s TO %s', sql_name, CASE
+                  WHEN name = 'search_path' AND value NOT IN ('', '""') THEN value
+                  WHEN name = 'search_path' THEN $$''$$ ELSE quote_literal(value) END) AS assignment
+           FROM pg_db_role_setting JOIN pg_roles r ON r.oid = setrole, unnest(setconfig) setting,
+           LATERAL (SELECT split_part(setting, '=', 1), substr(setting, strpos(setting, '=') + 1)) parts (name, value),
+           LATERAL (SELECT string_agg(quote_ident(part), '.') FROM unnest(string_to_array(name, '.')) part) quoted (sql_name)
+           WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+           ORDER BY rolname, setdatabase, name"#,
+    )?;
+    let mut findings = Vec::new();
+    for setting in settings {
+        let (role, assignment) = (&setting.role, &setting.assignment);
+        let object = format!("the setting {assignment} of role {role}");
+        if !steps.iter().any(|it| it.object == format!("role {role}")) {
+            let reason = "the import does not create that role; set it again with ALTER ROLE";
+            findings.push(Finding::new(object, reason));
+            continue;
+        }
+        // One that the node lacks is no reason to refuse the import.
+        let refusal = target.run(&format!("BEGIN; SET LOCAL {assignment}")).err();
+        target.run("ROLLBACK")?;
+        match refusal {
+            Some(refusal) => {
+                findings.push(Finding::new(object, format!("it is not copied: {refusal}")))
+            }
+            None => steps.push(Step {
+                object,
+                sql: format!("ALTER ROLE {} SET {assignment}", setting.sql_role),
+                is_required: false,
+            }),
+        }
+    }
+    Ok(findings)
+}
+
 fn roles(source: &Source) -> Result<Vec<Role>> {
     let may_read: Vec<serde_json::Value> =
         source.rows("SELECT WHERE has_table_privilege('pg_catalog.pg_authid', 'SELECT')")?;

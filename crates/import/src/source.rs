@@ -96,12 +96,12 @@ impl Source {
             }
         }
         bail!(
-            "tables in PostgreSQL were truncated, rewritten or replaced each time that a snapshot was taken, and nothing \
+            "tables in PostgreSQL were truncated, altered or replaced each time that a snapshot was taken, and nothing \
              was changed. Stop the job that does that, and import again"
         )
     }
 
-    /// `None` if a table was replaced between the snapshot and its lock. The snapshot would show it empty.
+    /// `None` if a table or a column was replaced between the snapshot and its lock. The snapshot would show it empty.
     fn try_open(database: &str) -> Result<Option<(Self, Vec<Table>)>> {
         let mut holder = Process::start(psql(database).stdin(Stdio::piped()))?;
         Self::check_currency(&mut holder)?;
@@ -137,6 +137,9 @@ impl Source {
             "SELECT count(*) FROM {USERS_RELATIONS} AND c.relkind IN ('r', 'p') AND (
                  nullif(c.relfilenode, 0) IS DISTINCT FROM pg_relation_filenode(c.oid)
                  OR c.oid IS DISTINCT FROM to_regclass(format('%I.%I', n.nspname, c.relname))
+                 OR EXISTS (SELECT FROM pg_attribute, pg_identify_object_as_address(c.tableoid, c.oid, attnum) now
+                            WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+                            AND attname::text IS DISTINCT FROM now.object_names[3])
                  OR c.relkind = 'p' AND ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = c.oid ORDER BY 1)
                      <> ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid) WHERE level = 1 ORDER BY 1))"
         ))?;

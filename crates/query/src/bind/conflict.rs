@@ -3,7 +3,7 @@
 use siding_syntax::ast::{self, ConflictAction, ConflictTarget};
 use siding_tables::Table;
 use siding_tables::catalog::{Expression, Index};
-use siding_values::{Error, Expr, ExprKind, Field, Result, Type, bail, error};
+use siding_values::{Error, Expr, ExprKind, Field, Result, SqlState, Type, bail, error};
 
 use super::Binder;
 use super::scope::{Item, Place};
@@ -210,8 +210,13 @@ impl Binder<'_> {
         if must_wait {
             return Ok(described);
         }
-        described
-            .choose(table, target.first, self)
-            .map(Arbiters::Known)
+        match described.choose(table, target.first, self) {
+            // As in PostgreSQL only a run fails, since a dump has a routine before the keys of its tables.
+            Err(error) if error.state == SqlState::INVALID_COLUMN_REFERENCE => {
+                self.uses.refusal.get_or_insert(error);
+                Ok(Arbiters::Known(Vec::new()))
+            }
+            chosen => chosen.map(Arbiters::Known),
+        }
     }
 }

@@ -101,6 +101,11 @@ impl Meaning {
             && self.referents.iter().zip(&later.referents).all(is_kept)
     }
 
+    pub fn has_whole_rows(&self) -> bool {
+        let mut referents = self.referents.iter();
+        referents.any(|it| matches!(it, Referent::WholeRow(_)))
+    }
+
     /// For a variable, or a name with no qualifier.
     pub fn full_name(&self, position: ast::Position) -> Option<&FullName> {
         self.full_names.get(&position.0?)

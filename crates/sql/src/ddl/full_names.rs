@@ -91,7 +91,10 @@ impl Runner {
             catalog: &self.catalog(),
             tables: plan.row_functions(),
         };
-        functions.statement(&mut statement);
+        // The fields of a whole row must go by the table's names, as they are now.
+        if !meaning.has_whole_rows() {
+            functions.statement(&mut statement);
+        }
         write_in_full(&mut statement, &meaning, |path, full| match full {
             FullName::Column {
                 source,

@@ -785,7 +785,8 @@ fn added_columns<'a>(earlier: &Table, later: &'a Table) -> Option<&'a [Column]> 
 /// Whether a later version of a table can read the rows of a snapshot that has the schema `then`.
 fn can_read(then: &Catalog, table: &Table) -> bool {
     match then.table(table.oid) {
-        Some(earlier) => !was_rewritten(earlier, table),
+        // A table that is made local has its rows under new ids.
+        Some(earlier) => earlier.is_local() == table.is_local() && !was_rewritten(earlier, table),
         // The snapshot has the rows of a table that has been replaced under its old OID.
         None => then.relation_named(table.schema, &table.name).is_none(),
     }
