@@ -6,6 +6,9 @@
 
 **Cause.** The export drops a column whose type has changed, adds it again, and then replaces all rows (`changes_of_columns` in `export/src/reshape.rs`). An older snapshot sees the old rows under the new column.
 
-**Open.** PostgreSQL lengthens a `varchar` without a rewrite, so `ALTER TYPE` would be right there. Its own rewrite of an integer shows such a snapshot an empty table, which is what the export meant to avoid.
+**Fixed in part.** A `varchar`, a `numeric` or a time that only gains room is altered, which PostgreSQL does without a rewrite.
+
+**Open** for every other change, such as `int` to `bigint`. PostgreSQL has no statement that gives an older snapshot's rows values of a new type: its own rewrite shows that snapshot an empty table. The export could fill a second
+column, commit, wait for all older snapshots to end, and only then swap the two. One long report would then stop the export, and the case, whose report stays open, could not pass. That was not built.
 
 **Tests.** `--case PLUG-1`.

@@ -1,4 +1,4 @@
-# PLUG-4 (open): tables that are dropped and made again starve the export
+# PLUG-4: tables that are dropped and made again starve the export
 
 **Found by** an independent model-run test of the clients and connectors.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A round is thrown away if any table of its snapshot has gone by its end (`Export::round` in `export/src/lib.rs`). CLIENT-13 excused only new tables. A round passes only if it happens to lock each such table before its job comes.
 
-**Open.** The longer the first copy, the rarer a job need be.
+**Fix.** A round takes the settings of a dump, with which its snapshot keeps its schema (OFFICE-9). It is thrown away only if the tables differ within that snapshot, or if it has failed. To lock all tables at its start
+would have held each job up for the whole first copy. A depot that runs 0.7.0 keeps no schema, and can still starve an export.
 
 **Tests.** `--case PLUG-4`.

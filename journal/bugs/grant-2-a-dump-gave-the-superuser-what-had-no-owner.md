@@ -10,4 +10,4 @@ Found by an independent model-run test of roles and policies.
 
 **Tests.** `dump_does_not_give_a_dropped_old_logins_definer_to_the_superuser`, `dump_does_not_give_the_superuser_what_a_role_owned_that_another_depot_dropped`, `second_dump_does_not_give_the_superuser_a_definer_whose_owner_the_first_restore_lacked`.
 
-**Cost, and what is left.** A table with no owner is still restored as the superuser's, so the functions in its checks and defaults run as the superuser during the restore and for merged rows.
+**Cost, and what is left.** A table with no owner is restored as the superuser's. The functions in its checks run with the restorer's rights as its rows are loaded, as any table's do.

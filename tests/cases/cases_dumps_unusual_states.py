@@ -151,6 +151,20 @@ def listed_row_is_restored_by_inserts_that_pass_over_conflicts(f):
     f.expect((got := answer(new, "TABLE limits")) == [("1", "8", "3")], f"restores: {got} {errors}")
 
 
+@expected_failure
+@case("promise", "OFFICE-6")
+def listed_duplicates_are_restored_by_single_inserts_after_the_schema(f):
+    """Nothing tells the second of two duplicates from a second run of the restore, so it fails."""
+    depot, tablet = f.pair("CREATE TABLE parts (id int PRIMARY KEY)")
+    tablet.cut()
+    for node in depot, tablet:
+        node.run(["INSERT INTO parts VALUES (1)"])
+    tablet.heal()
+    f.sync()
+    errors = load(new := f.add("restored"), dump_of(depot, "--schema-only") + dump_of(depot, "--data-only", "--inserts"))
+    f.expect((got := answer(new, "TABLE parts")) == [("1",)] * 2, f"restores: {got} {errors}")
+
+
 @case("wrong", "OFFICE-9")
 def dump_that_begins_during_a_migration_has_the_views_and_the_rights_of_one_moment(f):
     depot = f.add("depot")
