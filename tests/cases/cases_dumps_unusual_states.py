@@ -61,6 +61,16 @@ def dumped_body_with_parameters_goes_on_calling_the_same_overload(f):
     f.expect(got == [[("numeric",)]] * 2 and not complaint, f"same: {got} {complaint}")
 
 
+@case("loss", "BOUND-11")
+def dump_restores_a_body_with_an_upsert(f):
+    """A dump has the routine before the key that its ON CONFLICT needs."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE counts (id int PRIMARY KEY, n int)", "INSERT INTO counts VALUES (1, 1)",
+               "CREATE PROCEDURE add(id int) BEGIN ATOMIC INSERT INTO counts VALUES (id, 1) ON CONFLICT (id) DO UPDATE SET n = counts.n + 1; END"])
+    new, complaint = restored(f, depot)
+    f.expect(not complaint and not new.state("CALL add(1)") and answer(new, "TABLE counts") == [("1", "2")], f"restores: {complaint}")
+
+
 @case("wrong", "OFFICE-3")
 def children_keep_their_scopes_through_a_mode_and_a_dump_after_their_key_was_dropped_for_good(f):
     depot, tablet = f.pair(*DEFECTS, *PHOTOS, "INSERT INTO photos VALUES (1, 1), (2, 2)", "ALTER TABLE photos DROP CONSTRAINT to_defects", scopes=(3,))
@@ -139,6 +149,20 @@ def listed_row_is_restored_by_inserts_that_pass_over_conflicts(f):
     depot, new = limits_with_a_listed_row(f), f.add("restored")
     errors = load(new, dump_of(depot, "--inserts", "--on-conflict-do-nothing"))
     f.expect((got := answer(new, "TABLE limits")) == [("1", "8", "3")], f"restores: {got} {errors}")
+
+
+@expected_failure
+@case("promise", "OFFICE-6")
+def listed_duplicates_are_restored_by_single_inserts_after_the_schema(f):
+    """Nothing tells the second of two duplicates from a second run of the restore, so it fails."""
+    depot, tablet = f.pair("CREATE TABLE parts (id int PRIMARY KEY)")
+    tablet.cut()
+    for node in depot, tablet:
+        node.run(["INSERT INTO parts VALUES (1)"])
+    tablet.heal()
+    f.sync()
+    errors = load(new := f.add("restored"), dump_of(depot, "--schema-only") + dump_of(depot, "--data-only", "--inserts"))
+    f.expect((got := answer(new, "TABLE parts")) == [("1",)] * 2, f"restores: {got} {errors}")
 
 
 @case("wrong", "OFFICE-9")
