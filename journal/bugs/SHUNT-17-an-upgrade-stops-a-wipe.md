@@ -1,0 +1,11 @@
+# SHUNT-17: a wipe that 0.7.0 began does not go on after an upgrade
+
+**Found by** an independent model-run test of the fix that has a wipe remove only its own node's files.
+
+**How it showed.** A tablet of 0.7.0 was killed just after it had heard the order to wipe, and was next started with this release. That erased nothing. It said that the folder "now has the files of another" node, and advised removing `WIPED`. security.md says that a wipe that is cut short goes on at the next start, and with 0.7.0 it does.
+
+**Cause.** 0.7.0 leaves `node.key` beside a marker that is empty, or has the hash as 32 raw bytes. `has_other_node_than_wiped` takes any marker but the hash in hexadecimal for another node's.
+
+**Open.** It came with the fix of CREW-6. An empty marker is ambiguous, but one with the raw hash is not.
+
+**Tests.** `wipe_that_0_7_0_began_goes_on_after_an_upgrade`, and the control `wipe_that_this_release_began_goes_on_after_a_kill`.
