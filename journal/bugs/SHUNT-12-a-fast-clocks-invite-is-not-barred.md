@@ -6,6 +6,6 @@
 
 **Cause.** That of SHUNT-11, the other way round.
 
-**Open.** The fix of TRACE-8 leaves it.
+**Fix.** That of [SHUNT-11](SHUNT-11-a-fast-clock-bars-new-invites.md).
 
 **Tests.** `revocation_bars_an_earlier_invite_of_a_depot_with_a_fast_clock`, and the control `revocation_bars_an_earlier_invite_of_another_depot`.

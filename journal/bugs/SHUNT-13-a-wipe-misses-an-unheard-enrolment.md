@@ -6,6 +6,6 @@
 
 **Cause.** An order names one invite, and `order_wipe` signs one for each enrolment on record. `revoke_barred_invites` revokes the one that turns up later, and adds no order for it.
 
-**Open.** The fix of TRACE-8 leaves it.
+**Open.** The fix of TRACE-8 leaves it. To carry the order over would also erase a tablet that an operator has just invited in order to save its work. A second `revoke` wipes it.
 
 **Tests.** `wipe_reaches_a_tablet_that_has_joined_again_at_a_depot_out_of_reach`, and the control `wipe_reaches_a_tablet_that_is_known_to_have_joined_again`.

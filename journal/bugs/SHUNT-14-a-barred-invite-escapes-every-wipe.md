@@ -6,6 +6,6 @@
 
 **Cause.** The tablet now shows the certificate of the spare invite. A refused enrolment is never recorded, so no order names that invite (`WipeOrder::names`), and the tablet obeys only an order for its present enrolment.
 
-**Open.** It came with the fix of TRACE-8. By reading, an invite that is expired or used has always done the same.
+**Fix.** It came with the fix of TRACE-8. A depot that refuses an enrolment only for a bar now writes it down as revoked, so a later order names it. That uses the invite up. By reading, a tablet that is tried with an expired or used invite has always escaped a wipe, and still does.
 
 **Tests.** `wipe_reaches_a_tablet_that_was_refused_with_a_spare_invite`, and the control `wipe_reaches_a_tablet_that_was_let_in_with_a_new_invite`.

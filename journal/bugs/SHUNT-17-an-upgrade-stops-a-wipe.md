@@ -6,6 +6,6 @@
 
 **Cause.** 0.7.0 leaves `node.key` beside a marker that is empty, or has the hash as 32 raw bytes. `has_other_node_than_wiped` takes any marker but the hash in hexadecimal for another node's.
 
-**Open.** It came with the fix of CREW-6. An empty marker is ambiguous, but one with the raw hash is not.
+**Fix.** It came with the fix of CREW-6, which changed the marker's form. Both forms are now read.
 
 **Tests.** `wipe_that_0_7_0_began_goes_on_after_an_upgrade`, and the control `wipe_that_this_release_began_goes_on_after_a_kill`.

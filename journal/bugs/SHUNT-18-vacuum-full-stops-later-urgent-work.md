@@ -6,6 +6,6 @@
 
 **Cause.** The shelf is also the receiver's only record of which transactions have come early. `Shelf::clear` forgets their dots, so the update's condition is not met (`has_dots` in `session/courier.rs`), although the node shows the insert.
 
-**Open.** It came with the fix of TALLY-2. collection.md tells only of what the vacuumed node had kept for its peers.
+**Fix.** It came with the fix of TALLY-2. The shelf keeps which transactions its dropped parcels had brought, without their values. That is only in memory, so after a restart such an update still waits for the backlog.
 
 **Tests.** `tablets_urgent_update_passes_a_backlog_after_vacuum_full_on_the_depot`, `depots_urgent_update_passes_a_backlog_after_vacuum_full_on_the_tablet`, and the control `tablets_urgent_update_of_an_urgent_insert_passes_a_backlog`.

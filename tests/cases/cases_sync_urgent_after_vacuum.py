@@ -1,5 +1,5 @@
 """VACUUM FULL on a node that has been sent urgent work does not keep later urgent work from it."""
-from rig import case, expected_failure
+from rig import case
 from steps_backlogs import BACKLOG, CRAWLING, FILLER, URGENT
 from steps_sync import comes_to
 
@@ -17,13 +17,11 @@ def restriction_is_tightened(f, is_upload, vacuums):
     comes_to(f, "ahead", receiver, "SELECT mph FROM restrictions", [("20",)], 15)
 
 
-@expected_failure
 @case("promise", "SHUNT-18")
 def tablets_urgent_update_passes_a_backlog_after_vacuum_full_on_the_depot(f):
     restriction_is_tightened(f, is_upload=True, vacuums=True)
 
 
-@expected_failure
 @case("promise", "SHUNT-18")
 def depots_urgent_update_passes_a_backlog_after_vacuum_full_on_the_tablet(f):
     restriction_is_tightened(f, is_upload=False, vacuums=True)

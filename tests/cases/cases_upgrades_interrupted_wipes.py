@@ -1,7 +1,7 @@
 """A wipe that is cut short goes on at the next start, whichever release began it."""
 import os
 
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_store import READINGS, insert, log
 
 
@@ -19,7 +19,6 @@ def wipe_is_cut_short(f, release):
     f.expect(os.listdir(tablet.dir) == ["WIPED"], f"erased: all is left, and the node says: {log(tablet).splitlines()[-1]}")
 
 
-@expected_failure
 @case("hole", "SHUNT-17")
 def wipe_that_0_7_0_began_goes_on_after_an_upgrade(f):
     wipe_is_cut_short(f, "0.7.0")
