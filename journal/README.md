@@ -52,6 +52,7 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [A damaged file](damage.md)
 - [Crashes and damage among segments, and their upgrade](segment-faults.md)
 - [Which heads a salvage keeps, and what a collected row leaves](salvaged-heads.md)
+- [Absence may hide, and only a witness may erase](witnesses.md)
 - [What a salvage lists, and when an entry goes](listed-losses.md)
 - [Syncing with a full disk](full-disk.md)
 - [Which of RocksDB's errors promise that nothing was committed](rocksdb-errors.md)
@@ -80,6 +81,7 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [A depot gives a scope up](scopes-and-safety.md)
 - [Ageing by periods](ageing.md)
 - [Rows from before a rule, and retiring](earlier-rows-and-retiring.md)
+- [Judging rows by their values](judging-rows.md), and [what periods cost](period-costs.md)
 - [What grows with the years](years.md)
 - [Syncing with 0.6.0](syncing-with-0.6.md)
 - [A backlog that shows in steps](steps.md)
@@ -94,6 +96,7 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [Moving large values](moving-large-values.md)
 - [Custody follows the file](custody-follows-the-file.md)
 - [Letting go of a copy](letting-go-of-a-copy.md)
+- [A head is no proof of rows](holes-and-vouchers.md), and [the author's word](the-authors-word.md)
 - [Releases that sync with each other](releases-that-sync.md)
 - [Strict mode](strict-mode.md)
 - [Hardening: resumed transfers, fuzzing, slots and grants](hardening.md)
@@ -117,6 +120,7 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [Who may change the schema](schema-rights.md)
 - [Private copies, and rules in dumps](private-copies.md)
 - [Finding conflicts without slowing a resync](conflicts.md)
+- [Values without cells](values-without-cells.md), [expressions that fail](failing-expressions.md), and [what an expression meant to its author](authors-of-expressions.md)
 - [Materialized views in a fleet](materialized-views.md)
 - [Serial keys on 3,040 offline nodes](sequences.md)
 
@@ -137,6 +141,7 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [Imported partitions follow their table](imported-partitions.md)
 - [Sessions, DDL and procedural code](sessions.md)
 - [COMMIT in a procedure, and what stored SQL means](procedures-and-stored-sql.md)
+- [Stored SQL keeps its meaning](stored-meanings.md)
 - [The system catalogs](system-catalogs.md)
 - [The PostgreSQL port: a thread for each connection, and our own codecs](wire-protocol.md)
 

@@ -6,6 +6,6 @@
 
 **Cause.** 0.7.0 leaves `node.key` beside a marker that is empty, or has the hash as 32 raw bytes. `has_other_node_than_wiped` takes any marker but the hash in hexadecimal for another node's.
 
-**Fix.** It came with the fix of CREW-6, which changed the marker's form. Both forms are now read.
+**Fix.** It came with the fix of CREW-6, which changed the marker's form. Both forms are now read. If 0.7.0 was killed between making the marker and writing to it, the marker names no node, and the files are kept. The first case raced a kill against that write, and now puts the files back beside a whole marker.
 
 **Tests.** `wipe_that_0_7_0_began_goes_on_after_an_upgrade`, and the control `wipe_that_this_release_began_goes_on_after_a_kill`.

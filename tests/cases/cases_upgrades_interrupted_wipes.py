@@ -1,20 +1,21 @@
 """A wipe that is cut short goes on at the next start, whichever release began it."""
 import os
+import shutil
 
-from rig import case, until
+from rig import case
 from steps_store import READINGS, insert, log
 
 
 def wipe_is_cut_short(f, release):
+    """The folder is left as a kill just after the marker would leave it."""
     f.adds_previous = release
     depot, tablet = f.pair(*READINGS, insert(1, 400))
     tablet.stop()
     depot.rows("SELECT siding.revoke('tablet', wipe => true)")
-    tablet.start(wait=False)
-    until(lambda: (tablet.dir / "WIPED").exists(), 20, 0.0001)
-    tablet.proc.kill()
-    tablet.proc.wait()
-    f.require(not release or (tablet.dir / "node.key").exists(), "set-up: the kill came too late")
+    shutil.copytree(tablet.dir, f.dir / "before")
+    tablet.start(wait=False).proc.wait(30)
+    f.require(os.listdir(tablet.dir) == ["WIPED"], "set-up: it was not wiped")
+    shutil.copytree(f.dir / "before", tablet.dir, dirs_exist_ok=True)
     tablet.upgrade(wait=False).proc.wait(20)
     f.expect(os.listdir(tablet.dir) == ["WIPED"], f"erased: all is left, and the node says: {log(tablet).splitlines()[-1]}")
 
