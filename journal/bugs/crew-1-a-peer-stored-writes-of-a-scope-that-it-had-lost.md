@@ -8,7 +8,7 @@ Found by an independent model-run test of sync.
 
 **Fix.** The peer says "stored" only while it shows every scope of the rows and is to go on holding it, which covers shed scopes and dropped periods too. If it loses one afterwards, it sets the copy aside. A commit that changes nothing goes by the scopes that the peer applies in this round.
 
-**Tests.** The two cases of CREW-1, and `strict_tablets_are_destroyed_while_their_depot_loses_the_scope`.
+**Tests.** The two cases of CREW-1, that of TALLY-6, where the peer had dropped a period, and `strict_tablets_are_destroyed_while_their_depot_loses_the_scope`.
 
 **Cost.** Such a write is refused only at its time-out, since no message of level 0 says why. A copy that is set aside stays until it is settled, or 16,384 later ones push it out.
 

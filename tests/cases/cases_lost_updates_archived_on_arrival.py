@@ -1,7 +1,7 @@
 """A value that is over 30 days old when it loses is archived at once, which erases its author's copy."""
 import time
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_ageing import Calendar
 from steps_strict import restart
 from steps_sync import DEFECTS, TWO_DEFECTS, back_up, restore
@@ -44,20 +44,17 @@ def returns_after(f, days, has_second=False, has_regional=False):
     f.expect(lists["office"] == CRACKED, f"listed: the value is neither shown nor listed: {lists}")
 
 
-@expected_failure
 @case("loss", "TALLY-3")
 def value_that_loses_after_five_weeks_offline_outlasts_a_restore_from_that_days_backup(f):
     returns_after(f, 35)
 
 
-@expected_failure
 @case("loss", "TALLY-3")
 def value_that_loses_after_five_weeks_offline_outlasts_a_restore_of_one_of_two_full_depots(f):
     """The second is down while the tablet delivers."""
     returns_after(f, 35, has_second=True)
 
 
-@expected_failure
 @case("loss", "TALLY-3")
 def safe_value_that_loses_after_five_weeks_offline_outlasts_a_restore_of_the_head_office(f):
     """It came through a regional depot, which stays up, and `siding.is_safe()` is true."""

@@ -3,7 +3,7 @@
 import shutil
 import subprocess
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_photos import SCOPE, TABLE, take
 from steps_sync import back_up, siding
 
@@ -39,7 +39,6 @@ def restore_and_back_up(f, is_refused):
             node.stop()
 
 
-@expected_failure
 @case("loss", "YARD-8")
 def refused_restore_leads_to_a_new_fleet_whose_backup_replaces_the_last_one(f):
     restore_and_back_up(f, is_refused=True)

@@ -2,7 +2,7 @@
 
 import subprocess
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_photos import SCOPE, TABLE, digest, files, flip_a_bit, read, take
 from steps_sync import back_up, comes_to, restore
 
@@ -33,7 +33,6 @@ def wipe_after_a_recovery(f, author):
     f.expect((got := read(depot, 1)) == digest(1), f"safe: after the restore, the value gives {got}")
 
 
-@expected_failure
 @case("loss", "YARD-12")
 def value_that_was_listed_as_lost_counts_as_being_in_the_backup_that_lacks_it(f):
     wipe_after_a_recovery(f, "depot")

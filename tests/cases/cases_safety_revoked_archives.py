@@ -1,6 +1,6 @@
 """A full depot is not revoked while it has the only copy of an archived lost update."""
 
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_expiry import LOST, days_later
 from steps_sync import DEFECTS, comes_to, founder, regional_depot
 
@@ -40,7 +40,6 @@ def retire_the_office(f, second_is_away):
     comes_to(f, "listed", second, LOST, CRACKED, 20)
 
 
-@expected_failure
 @case("loss", "YARD-3")
 def depot_is_revoked_with_the_only_copy_of_an_archived_lost_update(f):
     retire_the_office(f, second_is_away=True)

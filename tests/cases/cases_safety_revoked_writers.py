@@ -5,7 +5,7 @@ import time
 from contextlib import suppress
 
 import psycopg
-from rig import LAN, Profile, answer, case, connect, expected_failure, until
+from rig import LAN, Profile, answer, case, connect, until
 from steps_sync import DEFECTS, comes_to, founder
 
 
@@ -42,7 +42,6 @@ def retire_beside_a_client(f, stops_first):
     f.expect(not missing(), f"kept: {len(missing())} of {len(confirmed)} confirmed commits are on no node")
 
 
-@expected_failure
 @case("loss", "YARD-2")
 def depot_confirms_commits_after_its_word_and_is_wiped_with_them(f):
     retire_beside_a_client(f, stops_first=False)
@@ -77,7 +76,6 @@ def hand_over_to_a_retired_depot(f, has_heard):
     comes_to(f, "kept", new, "SELECT note FROM defects", [("cracked",)], 20)
 
 
-@expected_failure
 @case("loss", "YARD-2")
 def tablet_hands_its_only_copy_to_a_depot_that_has_given_its_word(f):
     hand_over_to_a_retired_depot(f, has_heard=False)
@@ -86,3 +84,38 @@ def tablet_hands_its_only_copy_to_a_depot_that_has_given_its_word(f):
 @case("held")
 def tablet_keeps_its_only_copy_from_a_depot_that_knows_of_its_revocation(f):
     hand_over_to_a_retired_depot(f, has_heard=True)
+
+
+@case("loss", "YARD-2")
+def depot_that_has_given_its_word_takes_no_work_after_a_restart(f):
+    """It is cut off before it hears of its revocation."""
+    new = founder(f, *DEFECTS, name="new")
+    other = f.add("other", [new])
+    old = f.add("old", [new, other])
+    f.settle()
+    old.heal(Profile(100, 600, 0))
+    new.rows("SELECT siding.revoke('old')")
+    old.cut()
+    old.kill()
+    old.start()
+    f.expect((state := old.state("INSERT INTO defects VALUES (1, 1)")) == "58000", f"refused: the write got {state}")
+
+
+@case("held", "YARD-2")
+def depot_takes_work_again_if_it_is_not_revoked_after_its_word(f):
+    """The asker is killed while the word is on its way."""
+    new = founder(f, *DEFECTS, name="new")
+    other = f.add("other", [new])
+    old = f.add("old", [new, other])
+    f.settle()
+    old.links["new"].heal(Profile(100, 3000, 0))
+    call = threading.Thread(target=new.state, args=["SELECT siding.revoke('old')"])
+    call.start()
+    has_stopped = until(lambda: old.state("INSERT INTO defects VALUES (1, 1); DELETE FROM defects") == "58000", 30, 0.5)
+    new.kill()
+    call.join()
+    f.require(has_stopped, "set-up: it has given no word")
+    old.heal(LAN)
+    new.start()
+    f.require(answer(new, "SELECT shut_out FROM siding.nodes WHERE name = 'old'") == [(None,)], "set-up: it is revoked")
+    f.expect(until(lambda: old.state("INSERT INTO defects VALUES (2, 1)") is None, 150, 1), "resumes: it still refuses writes")

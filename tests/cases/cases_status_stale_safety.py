@@ -3,7 +3,7 @@
 import json
 import time
 
-from rig import Profile, case, expected_failure, until
+from rig import Profile, case, until
 from steps_photos import ATTACH, SCOPE, TABLE, siding, take
 from steps_sync import back_up
 
@@ -33,7 +33,6 @@ def commit_after_a_look(f, link):
     f.expect(not says_safe(report), f"unsafe: it is safe to wipe, with {report['on_no_peer']['commits']} commits on no peer")
 
 
-@expected_failure
 @case("wrong", "YARD-1")
 def status_says_safe_to_wipe_just_after_a_commit_that_no_peer_has(f):
     commit_after_a_look(f, SLOW)
@@ -61,7 +60,6 @@ def photographs_long_after_a_look(f, link):
     f.expect(not says_safe(report), f"unsafe: it is safe to wipe, with {report['attachments_on_no_depot']['count']} attachments on no depot")
 
 
-@expected_failure
 @case("wrong", "YARD-1")
 def status_repeats_an_old_safe_to_wipe_with_a_photograph_on_no_depot(f):
     photographs_long_after_a_look(f, SLOW)

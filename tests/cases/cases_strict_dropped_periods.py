@@ -1,5 +1,5 @@
 """A strict head office writes an aged row, and its required peer is a regional depot."""
-from rig import LAN, Link, answer, case, expected_failure, until
+from rig import LAN, Link, answer, case, until
 from steps_ageing import RULES, SCHEMA, Calendar, work
 
 NOTE = "SELECT note FROM visits"
@@ -25,7 +25,6 @@ def edits_aged_row(f, kept_on_depots):
         f.expect(is_stored, f"stored: the commit got {state} and shows {answer(office, NOTE)}, but its peer has neither the row nor a copy")
 
 
-@expected_failure
 @case("promise", "TALLY-6")
 def strict_commit_is_refused_if_its_peer_has_dropped_the_period(f):
     edits_aged_row(f, "interval '0 weeks'")

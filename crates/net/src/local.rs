@@ -11,6 +11,8 @@
 //! net/backed-up            whether a backup of this node has been made   bool
 //! net/backup/ | scope      the heads that its latest backup has          backups::BackupHeads
 //! net/backup-heeds-holes   whether those leave out scopes with holes     bool
+//! net/backup-lacks         the values that it lacks as lost for good     Vec<(BlobId, Dependency)>
+//! net/word                 to whom this depot has said that it may go    Option<retirement::Promise>
 //! net/mode                 how much this node syncs                      SyncMode
 //! net/too-old              a depot's word that it must be upgraded       Option<releases::Verdict>
 //! net/excused-times        own writes that were ahead of a depot's clock Vec<u64>
@@ -41,6 +43,8 @@ pub(crate) const BACKLOGS: &[u8] = b"net/backlog/";
 pub(crate) const BACKED_UP: &[u8] = b"net/backed-up";
 pub(crate) const BACKUP_HEADS: &[u8] = b"net/backup/";
 pub(crate) const BACKUP_HEEDS_HOLES: &[u8] = b"net/backup-heeds-holes";
+pub(crate) const BACKUP_LACKS: &[u8] = b"net/backup-lacks";
+pub(crate) const WORD: &[u8] = b"net/word";
 pub(crate) const SYNC_MODE: &[u8] = b"net/mode";
 pub(crate) const EXCUSED_TIMES: &[u8] = b"net/excused-times";
 pub(crate) const EVENTS: &[u8] = b"net/event/";

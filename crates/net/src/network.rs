@@ -474,7 +474,7 @@ impl Network {
 
     /// How far this node's latest backup has each lane of `scope`.
     pub fn backed_up(&self, scope: ScopeId) -> Result<BTreeMap<WriterId, Seq>> {
-        Ok(local::read(&self.node.store, &local::backup_key(scope))?.unwrap_or_default())
+        safety::heads_in_backup(&self.node.store, scope)
     }
 
     /// Has a tablet answer its roll calls, and drop the periods that it can.

@@ -240,7 +240,7 @@ impl Node {
             standing: Standing::default(),
             deliveries: Deliveries::default(),
             vouchers: Vouchers::default(),
-            retirement: Retirement::default(),
+            retirement: Retirement::load(&store),
             listens: config.listen.is_some(),
             strict: config.strict,
             wakers,

@@ -127,6 +127,8 @@ pub(crate) struct Surveyor(Arc<(Mutex<State>, Condvar)>);
 #[derive(Default)]
 struct State {
     latest: Option<Result<Survey>>,
+    /// When the latest began.
+    began: Option<Instant>,
     running_since: Option<Instant>,
     rests_until: Option<Instant>,
 }
@@ -134,6 +136,7 @@ struct State {
 impl Surveyor {
     /// `None` while the first is still running.
     pub fn latest(&self, sources: &Sources) -> Option<Result<Survey>> {
+        let asked_at = Instant::now();
         let (state, finished) = &*self.0;
         let mut state = state.lock();
         if state.running_since.is_none()
@@ -148,7 +151,19 @@ impl Surveyor {
                 since + PATIENCE,
             );
         }
-        state.latest.clone()
+        let (mut latest, is_new) = (state.latest.clone(), state.began >= Some(asked_at));
+        drop(state);
+        // An operator wipes on a yes, so that is never an earlier one.
+        if let Some(Ok(survey)) = &mut latest
+            && survey.safety.as_ref().is_some_and(|it| it.is_safe)
+            && !is_new
+        {
+            match Safety::find(&sources.network) {
+                Ok(safety) => survey.safety = safety,
+                Err(error) => return Some(Err(error)),
+            }
+        }
+        latest
     }
 
     fn start(&self, sources: Sources) -> Option<Instant> {
@@ -159,6 +174,7 @@ impl Surveyor {
             let rests_until = (time > QUICK).then(|| Instant::now() + time * REST_PER_SURVEY);
             *shared.0.lock() = State {
                 latest,
+                began: Some(started),
                 running_since: None,
                 rests_until,
             };

@@ -305,6 +305,7 @@ impl Store {
             salvage_turn,
             follows_holes: AtomicBool::new(false),
             holes_turn: Mutex::default(),
+            intake: Default::default(),
             salvage_lacked_room: AtomicBool::new(false),
             is_closed: false.into(),
         };

@@ -1,6 +1,9 @@
 //! A depot is revoked only on its own word that all which it has is [safe](super::safety) without it.
 //!
 //! Nobody else knows what it has. Only the operator can tell a dead depot from an absent one, and says so with `force`, which skips this.
+//!
+//! The word must stay true until the depot is switched off, and it may never hear of its revocation. So it stops taking work first: no
+//! client's commit, no hand-over and no strict copy. That outlasts a restart, and ends only once it knows that it has not been revoked.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,14 +12,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use siding_members::Error;
-use siding_store::NodeId;
+use siding_store::{NodeId, Store};
 use siding_sync::Authority;
+use siding_transport::timer;
 
 use super::safety::{Claim, Effort, POLL_INTERVAL, Safety};
-use crate::Result;
 use crate::node::Node;
 use crate::peer::connection::Connection;
 use crate::vouching::{Risk, SafetyNotice};
+use crate::{Result, local};
 
 /// How long a leaving depot waits for an answer, and how long in all for work that is still crossing.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
@@ -24,8 +28,9 @@ const CROSSING_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A depot that has said nothing for this long since it was asked is absent, though its link may not have noticed.
 const LONGEST_SILENCE: Duration = Duration::from_secs(10);
-/// For this long after its word a depot vouches for nothing, so that two which are revoked at once do not count on each other.
+/// An asker that still talks to a depot this long after its word has not revoked it.
 const NOTICE_PERIOD: Duration = Duration::from_secs(60);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Retirement {
@@ -36,7 +41,17 @@ pub(crate) struct Retirement {
     requests: AtomicU64,
     /// Held while this node works its word out.
     answering: Mutex<()>,
-    word_given_at: Mutex<Option<Instant>>,
+    given: Mutex<Option<GivenWord>>,
+}
+
+/// Who has been given this depot's word, and the depot's [seat](siding_members::Member::seat) then. It is stored.
+type Promise = (NodeId, Option<u64>);
+
+#[derive(Clone, Copy)]
+struct GivenWord {
+    promise: Promise,
+    /// When it was given, or when this run began.
+    at: Instant,
 }
 
 struct AwaitedWord {
@@ -46,10 +61,23 @@ struct AwaitedWord {
 }
 
 impl Retirement {
-    /// Whether this depot may be revoked at any moment.
+    pub fn load(store: &Store) -> Self {
+        // A damaged node must start in order to be mended.
+        let stored: Option<Option<Promise>> = local::read(store, local::WORD).unwrap_or_default();
+        let at = Instant::now();
+        let given = stored.flatten().map(|promise| GivenWord { promise, at });
+        if given.is_some() {
+            store.stop_taking_work();
+        }
+        Self {
+            given: Mutex::new(given),
+            ..Self::default()
+        }
+    }
+
+    /// Whether this depot may be revoked at any moment. It then vouches for nothing, so that two which are revoked at once do not count on each other.
     pub fn is_leaving(&self) -> bool {
-        let given_at = *self.word_given_at.lock();
-        self.answering.is_locked() || given_at.is_some_and(|it| it.elapsed() < NOTICE_PERIOD)
+        self.answering.is_locked() || self.given.lock().is_some()
     }
 
     pub fn hear_word(&self, peer: NodeId, id: u64, risk: Option<Risk>) {
@@ -142,25 +170,86 @@ pub(super) fn hear_leave(
     let request = node.retirement.requests.fetch_add(1, Ordering::AcqRel) + 1;
     tokio::task::spawn_blocking(move || {
         let is_superseded = || node.retirement.requests.load(Ordering::Acquire) != request;
-        let risk = give_word(&node, &remaining, &is_superseded).err();
+        let risk = give_word(&node, from.peer, &remaining, &is_superseded).err();
         from.safety.send(SafetyNotice::Word { id, risk });
     });
 }
 
 fn give_word(
     node: &Arc<Node>,
+    asker: NodeId,
     remaining: &[NodeId],
     is_cancelled: &dyn Fn() -> bool,
 ) -> Result<(), Risk> {
     let _answering = node.retirement.answering.lock();
-    let risk = risk_of_leaving(node, remaining, is_cancelled).unwrap_or_else(|error| {
+    let risk = try_to_give_word(node, asker, remaining, is_cancelled).unwrap_or_else(|error| {
         tracing::warn!(%error, hint = "check the disk", "could not tell whether this depot may be revoked");
         Some(Risk::Unknown)
     });
-    if let Some(risk) = risk {
-        return Err(risk);
+    if node.retirement.given.lock().is_none() {
+        node.store.resume_taking_work();
     }
-    *node.retirement.word_given_at.lock() = Some(Instant::now());
+    node.wakers.review.notify_one();
+    risk.map_or(Ok(()), Err)
+}
+
+fn try_to_give_word(
+    node: &Arc<Node>,
+    asker: NodeId,
+    remaining: &[NodeId],
+    is_cancelled: &dyn Fn() -> bool,
+) -> Result<Option<Risk>> {
+    // A call that is bound to fail should not disturb the clients.
+    if let Some(risk) = risk_of_leaving(node, remaining, is_cancelled)? {
+        return Ok(Some(risk));
+    }
+    node.store.stop_taking_work();
+    if let Some(risk) = risk_of_leaving(node, remaining, is_cancelled)? {
+        return Ok(Some(risk));
+    }
+    let (promise, at) = (
+        (asker, node.membership.roster().own_seat()?),
+        Instant::now(),
+    );
+    // A depot whose disk is full may well be the one to retire.
+    local::write_if_possible(&node.store, local::WORD, &Some(promise))?;
+    *node.retirement.given.lock() = Some(GivenWord { promise, at });
+    Ok(None)
+}
+
+/// Has a depot that has given its word take work again, once it knows that it is still in the fleet.
+pub(crate) async fn keep_reviewing_word(node: Arc<Node>) {
+    let mut reviews = node.wakers.reviewed.subscribe();
+    loop {
+        if node.retirement.given.lock().is_none() {
+            _ = reviews.changed().await;
+            continue;
+        }
+        timer::sleep(REVIEW_INTERVAL).await;
+        if let Err(error) = node.blocking(review_word).await {
+            tracing::debug!(%error, "could not tell whether this depot has been revoked");
+        }
+    }
+}
+
+fn review_word(node: &Arc<Node>) -> Result<()> {
+    let Some(_answering) = node.retirement.answering.try_lock() else {
+        return Ok(());
+    };
+    let Some(GivenWord { promise, at }) = *node.retirement.given.lock() else {
+        return Ok(());
+    };
+    let (asker, seat) = promise;
+    let has_joined_again = node.membership.roster().own_seat()? != seat;
+    let connection = node.peers.lock().connection_to(asker).cloned();
+    let is_still_heard =
+        connection.is_some_and(|it| it.line.reading().heard_at > at + NOTICE_PERIOD);
+    let is_void = has_joined_again || is_still_heard || node.authority.has_left(&asker);
+    if is_void && node.shut_out().is_none() && !node.is_wiped.load(Ordering::Acquire) {
+        local::write_if_possible(&node.store, local::WORD, &None::<Promise>)?;
+        *node.retirement.given.lock() = None;
+        node.store.resume_taking_work();
+    }
     Ok(())
 }
 
@@ -174,7 +263,7 @@ fn risk_of_leaving(
         ..Effort::of(ANSWER_PATIENCE)
     };
     let safety = Safety::new(node, effort).counting_only(remaining);
-    // In a busy fleet something newer is always on its way, so the word is about one moment.
+    // In a busy fleet something newer is always on its way, so the word is about one moment. What peers bring later, they keep.
     let (claim, began) = (Claim::of_node(node)?, Instant::now());
     loop {
         let risk = safety.risk_to_node(&claim)?;

@@ -47,7 +47,9 @@ impl Store {
                 ..Receipt::default()
             });
         }
-        let Some(gate) = gate.filter(|_| draft.is_gated && !draft.scopes.is_empty()) else {
+        let is_clients = draft.is_gated && !draft.scopes.is_empty();
+        let _admitted = is_clients.then(|| self.intake.admit()).transpose()?;
+        let Some(gate) = gate.filter(|_| is_clients) else {
             return self.decide(self.propose(draft)?);
         };
 

@@ -66,7 +66,7 @@ impl Exchange {
         })
     }
 
-    /// The write of `id`, if that is an ordinary value which a row shows, and is not listed as lost.
+    /// The write of `id`, if that is an ordinary value which a row shows.
     pub fn write_of_ordinary(&self, snapshot: &Snapshot, id: BlobId) -> Result<Option<Dependency>> {
         let Some(reference) = Reference::find(snapshot, id)?.filter(|it| !it.is_attachment) else {
             return Ok(None);
@@ -74,6 +74,6 @@ impl Exchange {
         let document = snapshot.document(id.row)?;
         let mut shown = document.columns().filter_map(|cell| cell.blob(id.row));
         let is_shown = document.is_here() && shown.any(|(blob, _)| blob == id);
-        Ok((is_shown && snapshot.loss_id(id)?.is_none()).then_some(reference.dot))
+        Ok(is_shown.then_some(reference.dot))
     }
 }

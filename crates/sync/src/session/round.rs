@@ -409,6 +409,12 @@ impl Round {
                 None => self.audit.repairs_acknowledged += 1,
             },
             (Body::Inventory { blocks }, _) => {
+                // The peer would delete its copy.
+                if !self.setting.replica.store.takes_work() {
+                    return Err(Error::Forbidden(
+                        "this depot is being retired, and takes no scope over".to_owned(),
+                    ));
+                }
                 let scopes = self.scopes.intersection(&self.setting.permissions.reads);
                 return hand_over::examine(&snapshot, &scopes, &blocks).map(Some);
             }

@@ -379,8 +379,10 @@ impl Participant {
         };
         let is_to_hold =
             |scope: &ScopeId| rights.as_ref().is_some_and(|it| it.read.contains(*scope));
+        let takes_work = store.takes_work();
         let holds = |scope: &ScopeId| {
             is_to_hold(scope)
+                && takes_work
                 && snapshot.holdings().contains(*scope)
                 && !snapshot.hidden_scopes().contains(scope)
         };

@@ -291,6 +291,7 @@ impl Work {
                     self.report((self.tidier).take_turn(
                         &self.store,
                         &self.interrupt,
+                        &|writes| self.outlast_restore(writes),
                         TIDYING_TURN,
                     ));
                 }
@@ -366,6 +367,18 @@ impl Work {
             self.tend_claims(Occasion::AfterMerge);
         }
         self.tend_closed_rows(Occasion::AfterMerge);
+    }
+
+    /// See [`tidying::OutlastRestore`]. A depot with no backup cannot be restored.
+    fn outlast_restore(&self, writes: &[siding_store::Dependency]) -> Result<bool> {
+        let Some(interpreter) = self.interpreter.get() else {
+            return Ok(writes.is_empty());
+        };
+        Ok(writes.is_empty()
+            || interpreter
+                .backed_up(siding_store::ScopeId::GLOBAL)?
+                .is_empty()
+            || interpreter.are_safe(writes, SAFETY_PATIENCE)?)
     }
 
     fn tend_claims(&self, occasion: Occasion) {
@@ -497,7 +510,12 @@ impl Work {
         crate::derive::unreadable::mend(&self.store)?;
         let review = start.elapsed();
         heirs::forget_own_keys(&self.store, own_keys)?;
-        (self.tidier).take_turn(&self.store, &self.interrupt, Duration::ZERO)?;
+        (self.tidier).take_turn(
+            &self.store,
+            &self.interrupt,
+            &|writes| self.outlast_restore(writes),
+            Duration::ZERO,
+        )?;
         self.store.collect_local_rows().map_err(from_store)?;
         Ok(review)
     }

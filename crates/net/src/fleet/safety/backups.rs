@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use siding_store::{BlobId, ScopeId, Seq, Snapshot, Store, WriterId};
+use siding_store::{BlobId, Dependency, ScopeId, Seq, Snapshot, Store, WriterId};
 use siding_sync::Authority;
 
 use crate::greeting::encode;
@@ -34,23 +34,36 @@ pub(crate) fn record_backup(
         }
     }
     // A row is not saved without its ordinary values, unless those are lost for good.
+    let mut lost = Vec::new();
     for &id in lacking {
-        if let Some(write) = blobs.write_of_ordinary(saved, id)?
-            && let Some(heads) = scopes.get_mut(&write.scope)
-            && let Some(position) = heads.get_mut(&write.writer)
-        {
-            *position = write.position.saturating_sub(1).min(*position);
+        let Some(write) = blobs.write_of_ordinary(saved, id)? else {
+            continue;
+        };
+        if saved.loss_id(id)?.is_some() {
+            lost.push((id, write));
+        } else if let Some(heads) = scopes.get_mut(&write.scope) {
+            stop_before(heads, write);
         }
     }
-    replace_record(&node.store, scopes)
+    replace_record(&node.store, scopes, &lost)
+}
+
+fn stop_before(heads: &mut BackupHeads, write: Dependency) {
+    if let Some(position) = heads.get_mut(&write.writer) {
+        *position = write.position.saturating_sub(1).min(*position);
+    }
 }
 
 /// For a folder that has been restored. Its record is that of the backup before the one that it came from, which may have had more.
 pub(crate) fn forget_backup(store: &Store) -> Result<()> {
-    replace_record(store, BTreeMap::new())
+    replace_record(store, BTreeMap::new(), &[])
 }
 
-fn replace_record(store: &Store, scopes: BTreeMap<ScopeId, BackupHeads>) -> Result<()> {
+fn replace_record(
+    store: &Store,
+    scopes: BTreeMap<ScopeId, BackupHeads>,
+    lost: &[(BlobId, Dependency)],
+) -> Result<()> {
     let now = store.snapshot();
     let mut draft = store.draft(&now);
     let keys = HashSet::<Vec<u8>>::from_iter(scopes.keys().map(|it| local::backup_key(*it)));
@@ -64,19 +77,28 @@ fn replace_record(store: &Store, scopes: BTreeMap<ScopeId, BackupHeads>) -> Resu
         draft.put_local(&local::backup_key(scope), &encode(&heads));
     }
     draft.put_local(local::BACKUP_HEEDS_HOLES, &encode(&true));
+    draft.put_local(local::BACKUP_LACKS, &encode(&lost));
     store.commit(draft)?;
     Ok(())
 }
 
 /// How far the latest backup has the lanes of `scope`, with all of their rows.
-pub(super) fn heads_in_backup(store: &Store, scope: ScopeId) -> Result<BackupHeads> {
+pub(crate) fn heads_in_backup(store: &Store, scope: ScopeId) -> Result<BackupHeads> {
     // Up to 0.7.0 the heads were recorded whatever they had lost.
     if store.snapshot().knows_of_losses()
         && local::read::<bool>(store, local::BACKUP_HEEDS_HOLES)?.is_none()
     {
         return Ok(BackupHeads::new());
     }
-    Ok(local::read(store, &local::backup_key(scope))?.unwrap_or_default())
+    let mut heads: BackupHeads = local::read(store, &local::backup_key(scope))?.unwrap_or_default();
+    let lost: Option<Vec<(BlobId, Dependency)>> = local::read(store, local::BACKUP_LACKS)?;
+    for (id, write) in lost.unwrap_or_default() {
+        // It was not lost for good after all.
+        if write.scope == scope && store.blobs().has(&id) {
+            stop_before(&mut heads, write);
+        }
+    }
+    Ok(heads)
 }
 
 /// Whether a backup of `saved` would take the place of one that has writes which damage has since taken from this node.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use siding_store::{Dependency, Dot, ScopeId, ScopeSet, Seq, Snapshot, WriterId};
+use siding_store::{Dependency, Dot, ScopeId, ScopeSet, Seq, Snapshot, TableId, WriterId};
 
 use crate::Result;
 use crate::node::Node;
@@ -10,6 +10,9 @@ use crate::vouching::{Entry, PAGE_ENTRIES, Page};
 
 /// How many of a lane's last positions are first searched for work. Each further search is that many times as long.
 const FIRST_SEARCH: Seq = 16;
+
+/// A depot writes the archive of lost updates by itself. But those are users' values, which have left their rows on every node.
+const ARCHIVE: TableId = TableId(28);
 
 pub(crate) struct Claim {
     pages: Vec<Page>,
@@ -104,7 +107,7 @@ fn last_work(snapshot: &Snapshot, head: Dependency) -> Result<Option<Dependency>
         let mut last = None;
         for item in snapshot.item_keys(head.scope, dot(before + 1)..=dot(end)) {
             let (place, key) = item?;
-            if key.table.is_work() {
+            if key.table.is_work() || key.table == ARCHIVE {
                 last = last.max(Some(place.position));
             }
         }

@@ -7,6 +7,9 @@
 //! get the copy, as when it has been restored. Each node therefore notes the values that leave its rows for the archive,
 //! and a full depot archives those that are missing there.
 //!
+//! That takes a copy of the value which outlasts the restore. So a depot that is backed up archives only the values that its latest
+//! backup has, or a second full depot. One can be over 30 days old when it arrives.
+//!
 //! A node that has not heard of the archiving can end such a value too, by what it writes in the row. So a row with stubs
 //! drops only marks from before a time that every member has acknowledged.
 
@@ -17,8 +20,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use siding_members::{Roster, Scopes};
 use siding_store::{
-    Archiver, BlobRef, Cell, CellValue, ColumnId, Derived, Document, NotePage, Role, RowKey,
-    ScopeId, ScopeSet, Snapshot, Store, WriteSet,
+    Archiver, BlobRef, Cell, CellValue, ColumnId, Dependency, Derived, Document, NotePage, Role,
+    RowKey, ScopeId, ScopeSet, Snapshot, Store, WriteSet,
 };
 use siding_values::Result;
 
@@ -305,6 +308,9 @@ fn new_draft(store: &Store, stored: &Snapshot) -> WriteSet {
     draft
 }
 
+/// Whether a restore of this depot from its latest backup would leave a full depot with these writes.
+pub(crate) type OutlastRestore<'a> = &'a dyn Fn(&[Dependency]) -> Result<bool>;
+
 /// Goes through the index again and again, a step at a time.
 #[derive(Default)]
 pub(crate) struct Tidier(Mutex<Pass>);
@@ -322,17 +328,28 @@ struct Pass {
 
 impl Tidier {
     /// Tidies rows for up to `allowed`, if it is time. Its commits call for the next turn.
-    pub fn take_turn(&self, store: &Store, interrupt: &Interrupt, allowed: Duration) -> Result<()> {
+    pub fn take_turn(
+        &self,
+        store: &Store,
+        interrupt: &Interrupt,
+        outlast_restore: OutlastRestore,
+        allowed: Duration,
+    ) -> Result<()> {
         let (mut pass, began) = (self.0.lock(), Instant::now());
         loop {
-            Self::step(&mut pass, store, interrupt)?;
+            Self::step(&mut pass, store, interrupt, outlast_restore)?;
             if pass.next_row.is_none() || began.elapsed() >= allowed {
                 return Ok(());
             }
         }
     }
 
-    fn step(pass: &mut Pass, store: &Store, interrupt: &Interrupt) -> Result<()> {
+    fn step(
+        pass: &mut Pass,
+        store: &Store,
+        interrupt: &Interrupt,
+        outlast_restore: OutlastRestore,
+    ) -> Result<()> {
         let (began, stored) = (Instant::now(), store.snapshot());
         if *stored.holdings() != ScopeSet::Everything || pass.rests_until > Some(began) {
             return Ok(());
@@ -389,13 +406,29 @@ impl Tidier {
                     },
             );
         }
-        if rows.is_empty() {
+        // They are asked about together, so one late arrival makes the others wait for the next backup too.
+        if rows.is_empty() || !outlast_restore(&writes_to_archive(&stored, &rows, due)?)? {
             return Ok(());
         }
         let archiver = Archiver(pass.archiver.map_or(now, |it| it.0.min(now)));
         pass.archiver = Some(archiver);
         tidy(store, &stored, &rows, (due, now), archiver)
     }
+}
+
+/// The writes of the values that [`tidy`] would take out of `rows`.
+fn writes_to_archive(stored: &Snapshot, rows: &[RowKey], due: u64) -> Result<Vec<Dependency>> {
+    let mut writes = Vec::new();
+    for (key, document) in rows.iter().zip(stored.documents(rows).map_err(from_store)?) {
+        let document = document.map_err(from_store)?;
+        let columns = Columns::new(catalog_of(stored), key.table.0);
+        let lost = columns.lost(&document);
+        for (_, entry) in archivable(columns, &document, &lost).filter(|(since, _)| *since <= due) {
+            let write = |it: &&Cell| Dependency::at((it.scope, it.place.writer), it.place.position);
+            writes.extend(entry.iter().map(write));
+        }
+    }
+    Ok(writes)
 }
 
 /// How many full depots come before this one.
