@@ -103,15 +103,14 @@ def depot_that_has_given_its_word_takes_no_work_after_a_restart(f):
 
 @case("held", "YARD-2")
 def depot_takes_work_again_if_it_is_not_revoked_after_its_word(f):
-    """The asker is killed while the word is on its way."""
+    """The asker is killed while the word is on its way. Two other depots vouch at once."""
     new = founder(f, *DEFECTS, name="new")
-    other = f.add("other", [new])
-    old = f.add("old", [new, other])
+    old = f.add("old", [new, f.add("other", [new]), f.add("third", [new])])
     f.settle()
     old.links["new"].heal(Profile(100, 3000, 0))
     call = threading.Thread(target=new.state, args=["SELECT siding.revoke('old')"])
     call.start()
-    has_stopped = until(lambda: old.state("INSERT INTO defects VALUES (1, 1); DELETE FROM defects") == "58000", 30, 0.5)
+    has_stopped = until(lambda: old.state("INSERT INTO defects SELECT 10 + count(*), 1 FROM defects") == "58000", 30, 0.2)
     new.kill()
     call.join()
     f.require(has_stopped, "set-up: it has given no word")

@@ -148,6 +148,11 @@ impl<'a> Safety<'a> {
         if let Some(risk) = self.risk_to(claim)? {
             return Ok(Some(risk));
         }
+        for page in claim.archived_pages() {
+            if self.risk_to_pages(std::slice::from_ref(page))? == Some(Risk::OnNoDepot) {
+                return Ok(Some(Risk::OnNoDepot));
+            }
+        }
         if !node.in_doubt()?.is_empty() {
             return Ok(Some(Risk::InDoubt));
         }

@@ -16,6 +16,8 @@ const ARCHIVE: TableId = TableId(28);
 
 pub(crate) struct Claim {
     pages: Vec<Page>,
+    /// For the [`ARCHIVE`]. One depot is enough for these, since a fleet may have only one that can hold it.
+    archived: Vec<Page>,
 }
 
 impl Claim {
@@ -25,7 +27,10 @@ impl Claim {
             let position = furthest.entry(head.lane()).or_default();
             *position = head.position.max(*position);
         }
-        let mut claim = Self { pages: Vec::new() };
+        let mut claim = Self {
+            pages: Vec::new(),
+            archived: Vec::new(),
+        };
         for ((scope, writer), position) in furthest {
             let dot = Dot { writer, position };
             claim.push(scope, Entry { dot, file: None });
@@ -41,6 +46,13 @@ impl Claim {
         heads.extend(node.store.given_up_writes());
         heads.extend(work_in(&snapshot, |scope| scope != ScopeId::LOCAL)?);
         let mut claim = Self::of_heads(heads);
+        let mut archived = Vec::new();
+        for found in snapshot.heads(ScopeId::DEPOTS, WriterId::MIN..=WriterId::MAX) {
+            let (writer, head) = found?;
+            let head = Dependency::at((ScopeId::DEPOTS, writer), head.position);
+            archived.extend(last_work(&snapshot, head, |table| table == ARCHIVE)?);
+        }
+        claim.archived = Self::of_heads(archived).pages;
         let mut files = node.replica.blobs().kept_files(&snapshot)?;
         files.sort_by_key(|(_, write)| write.scope);
         for (id, write) in files {
@@ -64,6 +76,10 @@ impl Claim {
         &self.pages
     }
 
+    pub fn archived_pages(&self) -> &[Page] {
+        &self.archived
+    }
+
     fn push(&mut self, scope: ScopeId, entry: Entry) {
         match self.pages.last_mut() {
             Some(page) if page.scope == scope && page.entries.len() < PAGE_ENTRIES => {
@@ -84,7 +100,7 @@ fn work_in(snapshot: &Snapshot, is_wanted: impl Fn(ScopeId) -> bool) -> Result<V
         for found in snapshot.heads(scope, WriterId::MIN..=WriterId::MAX) {
             let (writer, head) = found?;
             let up_to = |position| Dependency::at((scope, writer), position);
-            heads.extend(last_work(snapshot, up_to(head.position))?);
+            heads.extend(last_work(snapshot, up_to(head.position), TableId::is_work)?);
             // A collected delete has left no item, and an older backup still has its row.
             let collected = head.horizon.position.min(head.position);
             heads.extend((collected > 0).then(|| up_to(collected)));
@@ -96,7 +112,11 @@ fn work_in(snapshot: &Snapshot, is_wanted: impl Fn(ScopeId) -> bool) -> Result<V
 /// The last write up to `head` that is users' work.
 ///
 /// A lane also has what nodes write by themselves. A depot does so just after a backup, which would otherwise never be enough.
-fn last_work(snapshot: &Snapshot, head: Dependency) -> Result<Option<Dependency>> {
+fn last_work(
+    snapshot: &Snapshot,
+    head: Dependency,
+    is_work: fn(TableId) -> bool,
+) -> Result<Option<Dependency>> {
     let dot = |position| Dot {
         writer: head.writer,
         position,
@@ -107,7 +127,7 @@ fn last_work(snapshot: &Snapshot, head: Dependency) -> Result<Option<Dependency>
         let mut last = None;
         for item in snapshot.item_keys(head.scope, dot(before + 1)..=dot(end)) {
             let (place, key) = item?;
-            if key.table.is_work() || key.table == ARCHIVE {
+            if is_work(key.table) {
                 last = last.max(Some(place.position));
             }
         }
