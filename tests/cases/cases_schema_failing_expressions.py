@@ -152,3 +152,17 @@ def entry_of_a_failing_row_goes_with_its_index(f):
     f.sync()
     f.expect(not any(listed(it) for it in f.nodes), f"only-broken-rows: {[listed(it) for it in f.nodes]}")
     f.sound()
+
+
+@case("wrong", "CLASH-1")
+def upgrade_lists_a_failing_row_that_the_previous_release_took_for_null(f):
+    f.adds_previous = True
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, gauge text)")
+    apart(f, depot, tablet, ["CREATE INDEX ON readings ((gauge::int))"], ["INSERT INTO readings VALUES (1, 'wide'), (2, '1435')"])
+    f.require(not listed(depot), f"set-up: the previous release lists {listed(depot)}")
+    for node in f.nodes:
+        node.upgrade()
+        f.expect(rows_listed(node) == [("1",)], f"listed: {node.name} lists {listed(node)}")
+        found = answer(node, "SELECT id FROM readings WHERE gauge::int IS NULL")
+        f.expect(found[:11] == "ERROR 22P02", f"index-agrees: {node.name} answers {found}")
+    f.sound()

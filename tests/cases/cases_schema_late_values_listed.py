@@ -1,5 +1,5 @@
 """Values that a migration must show or list."""
-from rig import answer, case, connect
+from rig import answer, case, connect, expected_failure
 from steps_collisions import apart
 
 
@@ -196,3 +196,23 @@ def lost_values_of_a_dropped_column_and_its_namesake_are_both_listed(f):
     for node in f.nodes:
         shown = all_that_shows(node, "defects")
         f.expect("rail cracked" in shown and "drain blocked" in shown, f"lost-update-listed: {node.name} shows only {shown}")
+
+
+@case("loss", "CELL-4")
+def late_text_with_a_repeated_key_is_listed_after_a_cast_to_hstore(f):
+    depot, tablet = f.pair("CREATE EXTENSION hstore", "CREATE TABLE forms (id int PRIMARY KEY, tags text)", "INSERT INTO forms VALUES (1, 'seen=>1, seen=>2')")
+    apart(f, depot, tablet, ["ALTER TABLE forms ALTER tags TYPE hstore USING tags::hstore"],
+          ["INSERT INTO forms VALUES (2, 'rail=>ok, rail=>cracked'), (3, 'rail=>ok, drain=>ok')"])
+    for node in f.nodes:
+        entries = answer(node, "SELECT row_data->>'tags' FROM siding.conflicts")
+        f.expect(entries == [("rail=>ok, rail=>cracked",)], f"late-write-listed: {node.name} lists {entries}")
+
+
+@expected_failure
+@case("promise", "CELL-5")
+def overwriting_a_late_value_of_a_rewritten_column_ends_its_entry(f):
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, line text, note text)", "INSERT INTO defects VALUES (1, '4', 'open')")
+    apart(f, depot, tablet, ["ALTER TABLE defects ALTER note TYPE text USING line || note"], ["UPDATE defects SET note = 'rail cracked'"])
+    depot.run(["UPDATE defects SET note = '4 rail cracked'"])
+    entries = answer(depot, "SELECT row_data FROM siding.conflicts")
+    f.expect(not entries, f"overwriting-ends-entry: {entries}")

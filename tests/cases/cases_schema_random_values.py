@@ -69,9 +69,14 @@ class Twins:
             *[f"CREATE INDEX ON $T ((1 / ({value} - 5)))"] * 2,
             *[f"ALTER TABLE $T ADD {new} {to}; UPDATE $T SET {new} = {column}::{to}; ALTER TABLE $T DROP {column}; ALTER TABLE $T RENAME {new} TO {column}"] * 3])
 
-    def migrate(self, count):
+    def migrate(self, count, has_late_write=False):
+        """An `UPDATE` that fills a column does not reach late rows. So it copies no column that such a row has without writing it."""
+        has_unwritten = bool(self.columns("attgenerated <> ''"))
         for _ in range(40):
-            count -= count > 0 and self.on_both(self.migration())
+            sql = self.migration()
+            if count > 0 and not (has_late_write and has_unwritten and "UPDATE" in sql) and self.on_both(sql):
+                count -= 1
+                has_unwritten |= " ADD " in sql and ("DEFAULT" in sql or "GENERATED" in sql)
 
     def write(self):
         rng, columns = self.rng, self.columns("attgenerated = ''")
@@ -109,7 +114,7 @@ def compare_twins(f, count, rest):
             f.sync()
             if is_comparable:
                 compared += 1
-                f.expect(until(lambda twins=twins: not twins.faults(), 3), f"alike-or-listed: seed {seed}: {twins.faults()} after {twins.log[2:]}")
+                f.expect(until(lambda twins=twins: not twins.faults(), 3), f"alike-or-listed: seed {seed}, after {twins.log[2:]}: {twins.faults()}")
     f.expect(compared > count // 3, f"set-up: only {compared} runs could be compared")
     f.sound()
 
@@ -123,7 +128,7 @@ def late_write_ends_as_a_timely_one_or_is_listed_after_random_migrations(f):
             return False
         twins.depot.execute(write.replace("$T", "u"))
         twins.log.append(f"late: {write}")
-        twins.migrate(twins.rng.randint(1, 4))
+        twins.migrate(twins.rng.randint(1, 4), has_late_write=True)
         return True
     compare_twins(f, 30, write_late)
 

@@ -41,7 +41,7 @@ pub(crate) enum Scrutiny {
     Full,
 }
 
-/// The operand that `expression` reads as times or as `jsonb`, which pass over what they have no room for.
+/// The operand that `expression` reads as times, `jsonb` or `hstore`, which pass over what they have no room for.
 fn parsed(expression: &Expr) -> Option<&Expr> {
     let operands = expression.children();
     let operand = *operands.iter().find(|it| !it.columns().is_empty())?;
@@ -50,7 +50,7 @@ fn parsed(expression: &Expr) -> Option<&Expr> {
         _ if is_time(&to) => is_spelt(&from) || from.category() == Category::Numeric,
         // To a function, a text is only a string.
         ExprKind::Call { .. } => to.is(&Type::JSONB) && from.is(&Type::JSON),
-        _ => to.is(&Type::JSONB) && is_spelt(&from),
+        _ => (to.is(&Type::JSONB) || to.is(&Type::HSTORE)) && is_spelt(&from),
     };
     is_parsed.then_some(operand)
 }
@@ -140,6 +140,10 @@ impl Trial<'_> {
                 .map_or(Some(Type::JSONB), |_| Type::from_name("_jsonb"))?,
         };
         let read = self.cast(&self.cast(&value, from, &to)?, &to, &Type::TEXT)?;
+        if innermost(&to).is(&Type::HSTORE) {
+            // Of two pairs with one key, it keeps the first.
+            return Some(read.as_str()?.matches("=>").count() < text.matches("=>").count());
+        }
         Some(lacks_member(read.as_str()?, text))
     }
 
