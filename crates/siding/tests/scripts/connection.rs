@@ -90,7 +90,9 @@ impl Connection {
                 Err(error) if error.kind() == std::io::ErrorKind::ConnectionReset => {
                     return Ok(None);
                 }
-                Err(error) => return Err(error).context("no answer came"),
+                // A read with a time-out is not restarted after a signal, as when another test's node exits.
+                Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
+                Err(error) => bail!("no answer came: {error}"),
             }
         }
     }

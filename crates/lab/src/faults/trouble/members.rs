@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 use rand::prelude::*;
+use siding_fleet::wait_until;
 
-use super::Victim;
+use super::{PATIENCE, Victim};
 use crate::faults::machines::{DEPOTS, ORIGINAL, invite};
 use crate::faults::record::{Event, REGIONS, Region};
 use crate::faults::writer::Work;
@@ -13,18 +14,21 @@ const HAND_OVER_ROWS: u32 = 20_000;
 
 impl Victim<'_> {
     pub(super) fn revoke(&mut self) -> Result<bool> {
-        let Some(invite) = self
-            .clients
-            .connect(self.node)
-            .and_then(|_| self.new_invite())
-        else {
+        if self.clients.connect(self.node).is_none() || self.clients.connect(0).is_none() {
             return Ok(false);
-        };
+        }
         let sql = format!(
             "SELECT siding.revoke('{}')",
             self.fleet.members[self.node].name
         );
         let is_revoked = self.clients.run(0, &sql);
+        // An invite from before the revocation would not let it in.
+        let mut invite = None;
+        wait_until("the founder makes an invite", PATIENCE, || {
+            invite = self.founders_invite();
+            Ok(invite.is_some())
+        })?;
+        let invite = invite.expect("it was waited for");
         self.wait(0.5, 4.0);
         self.machine.node.reconfigure(|node| node.join(invite));
         self.crash(false).map(|()| is_revoked)
@@ -48,9 +52,11 @@ impl Victim<'_> {
     }
 
     pub(super) fn new_invite(&self) -> Option<String> {
-        if let Some(invite) = self.fleet.spare_invites.lock().remove(&self.node) {
-            return Some(invite);
-        }
+        let spare = self.fleet.spare_invites.lock().remove(&self.node);
+        spare.or_else(|| self.founders_invite())
+    }
+
+    fn founders_invite(&self) -> Option<String> {
         invite(
             &mut self.clients.connect(0)?,
             &self.fleet.members[self.node],
