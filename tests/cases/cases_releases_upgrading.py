@@ -70,17 +70,16 @@ def upgrading_depot_that_is_only_called_keeps_its_scopes(f):
 
 
 def two_full_depots(f):
-    """The owner of the schema stays on the previous release."""
-    old = f.add("old", previous=True)
+    """The owner of the schema stays on 0.6.0, which lacks the features."""
+    old = f.add("old", previous="0.6.0")
     old.run(JOBS)
-    new = f.add("new", [old], previous=True)
+    new = f.add("new", [old], previous="0.6.0")
     f.settle()
     new.upgrade()
     f.settle()
     return old, new
 
 
-@also_beside("0.6.0")
 @case("stuck")
 def feature_takes_the_schema_from_an_owner_that_is_too_old(f):
     """The old depot can change it no more, and its attempts hold nobody up. Once upgraded, it borrows it as any other."""
@@ -95,7 +94,6 @@ def feature_takes_the_schema_from_an_owner_that_is_too_old(f):
     comes_to(f, new, "SELECT first, second, third FROM jobs", [])
 
 
-@also_beside("0.6.0")
 @case("stuck")
 def schema_is_not_lent_to_a_depot_that_is_too_old(f):
     old, new = two_full_depots(f)
@@ -106,7 +104,6 @@ def schema_is_not_lent_to_a_depot_that_is_too_old(f):
     f.expect((state := new.state("ALTER TABLE jobs ADD first int")) is None, f"not lent: {state}")
 
 
-@also_beside("0.6.0")
 @case("held")
 def feature_takes_the_schema_from_a_too_old_owner_that_is_away(f):
     old, new = two_full_depots(f)

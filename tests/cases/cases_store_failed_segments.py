@@ -145,13 +145,15 @@ def replaced_segments_leave_a_full_disk_at_a_clean_stop(f):
     restart_on_a_full_disk(f, is_killed=False)
 
 
-def without_checksums(segment):
-    """Each frame begins with its checksum and its length. The checksums differ between any two files."""
-    blanked, at = bytearray(segment), 0
-    while at < len(segment):
-        blanked[at:at + 4] = bytes(4)
-        at += int.from_bytes(segment[at + 4:at + 8], "little")
-    return blanked
+def changed_sectors(old, new):
+    """Those of the frames whose contents differ. Each frame begins with its checksum, which differs between any two files, and its length."""
+    sectors, at = set(), 0
+    while at < len(new):
+        end = at + int.from_bytes(new[at + 4:at + 8], "little")
+        if changed := [it for it in range(at + 4, end) if old[it:it + 1] != new[it:it + 1]]:
+            sectors |= {it - it % 4096 for it in ([at, end - 1] if not sectors else changed[:1])}
+        at = end
+    return sorted(sectors)
 
 
 def sector_of_an_older_segment(f, spoil):
@@ -164,8 +166,7 @@ def sector_of_an_older_segment(f, spoil):
             versions.append(segments(depot)[-1].read_bytes())
         old, new = versions[-2:]
         # The row's own sector and the footer's, unless its group lies in two.
-        before, after = without_checksums(old), without_checksums(new)
-        sectors = [at for at in range(0, len(new), 4096) if before[at:at + 4096] != after[at:at + 4096]]
+        sectors = changed_sectors(old, new)
         if len(old) == len(new) and len(sectors) == 2:
             break
     f.require(len(sectors) == 2, f"set-up: {len(sectors)} sectors differ")

@@ -6,7 +6,7 @@ import time
 from collections import defaultdict
 
 import psycopg
-from rig import LAN, Profile, answer, case, connect, errors, now, until
+from rig import LAN, Profile, also_beside, answer, case, connect, errors, now, until
 from steps_ageing import Calendar
 from steps_photos import jpeg
 from steps_sync import back_up, restore
@@ -208,6 +208,7 @@ def crew_with_a_hotspot_returns_to_a_failing_depot_while_rows_move(f):
     crew_returns(f, has_hotspot=True, moves=True)
 
 
+@also_beside("0.6.0")
 @case("held")
 def crew_of_two_releases_returns_to_a_failing_depot(f):
     crew_returns(f, has_hotspot=f.opts.seed % 2 == 0, is_mixed=True, moves=f.opts.seed % 3 == 0)
