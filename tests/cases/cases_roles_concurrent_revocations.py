@@ -27,7 +27,6 @@ def depots_disagree(f, office_repeats_itself):
             f.expect(not node.one(f"SELECT {sql}"), f"safer side, {what}: on {node.name} the earlier gift has won")
 
 
-@expected_failure
 @case("hole", "GRANT-3")
 def revoke_beats_a_concurrent_grant_of_what_had_been_revoked_before(f):
     depots_disagree(f, True)
@@ -54,13 +53,11 @@ def revoke_beside(f, revoker, other):
         f.expect(is_refused(got := as_role(node, "ann", "SELECT note FROM jobs")), f"revoked: on {node.name} the login reads {got}")
 
 
-@expected_failure
 @case("hole", "GRANT-16")
 def revoke_outlasts_a_concurrent_change_of_the_owner_to_its_grantor(f):
     revoke_beside(f, "bob", "ALTER TABLE jobs OWNER TO bob")
 
 
-@expected_failure
 @case("hole", "GRANT-16")
 def revoke_on_a_table_beats_a_concurrent_grant_on_its_column(f):
     revoke_beside(f, "siding", "GRANT SELECT (note) ON jobs TO ann")
@@ -86,7 +83,6 @@ def revoke_on_a_tablet(f, drops_role):
     f.expect(state is None and is_refused(as_role(tablet, "own", "TABLE jobs")), f"revokes: the tablet's superuser gets {state} for the tablet's own role")
 
 
-@expected_failure
 @case("stuck", "GRANT-18")
 def tablet_revokes_from_its_own_role_after_a_grant_has_met_a_drop(f):
     revoke_on_a_tablet(f, True)

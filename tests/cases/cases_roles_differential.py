@@ -9,9 +9,7 @@ from rig import case
 from steps_photos import postgres
 from steps_security import log_in
 
-# No group gets a grant option. PostgreSQL would let a member's grants stand on it, which Siding does not.
-PERSONS, GROUPS = ["ann", "bob"], ["cid", "crew"]
-ROLES = PERSONS + GROUPS
+ROLES = ["ann", "bob", "cid", "crew"]
 TABLES = ["parts", "shop.jobs"]
 SCHEMA = [
     "CREATE ROLE ann", "CREATE ROLE bob", "CREATE ROLE cid NOINHERIT", "CREATE ROLE crew", "CREATE ROLE boss", "CREATE SCHEMA shop AUTHORIZATION boss",
@@ -60,10 +58,10 @@ def change_of_rights(rng):
     thing = rng.choice(["TABLE parts", "TABLE shop.jobs", "VIEW few", "SEQUENCE tickets", "FUNCTION lent()", "SCHEMA shop"])
     return rng.choice([
         *[f"GRANT {privileges(rng)} TO {grantee}"] * 4,
-        *[f"GRANT {privileges(rng)} TO {rng.choice(PERSONS)} WITH GRANT OPTION"] * 2,
+        *[f"GRANT {privileges(rng)} TO {role} WITH GRANT OPTION"] * 2,
         *[f"REVOKE {maybe('GRANT OPTION FOR')} {privileges(rng)} FROM {grantee} {maybe('CASCADE')}"] * 4,
-        f"GRANT {rng.choice(GROUPS)} TO {other} {maybe('WITH ADMIN OPTION')}",
-        f"REVOKE {maybe('ADMIN OPTION FOR')} {rng.choice(GROUPS)} FROM {other}",
+        f"GRANT {role} TO {other} {maybe('WITH ADMIN OPTION')}",
+        f"REVOKE {maybe('ADMIN OPTION FOR')} {role} FROM {other}",
         f"ALTER ROLE {role} {maybe('NO')}{rng.choice(['INHERIT', 'BYPASSRLS'])}",
         f"ALTER {thing} OWNER TO {rng.choice([role, 'boss'])}",
         f"ALTER DEFAULT PRIVILEGES FOR ROLE boss {maybe('IN SCHEMA shop')} {rng.choice(['GRANT %s ON TABLES TO', 'REVOKE %s ON TABLES FROM']) % 'SELECT'} {grantee}",
@@ -141,8 +139,6 @@ def compare(f, changes, start=()):
         for _ in range(6):
             for _ in range(50):
                 role, sql = rng.choice([None, None, None, "boss", *ROLES]), rng.choice(changes)(rng)
-                # PostgreSQL lets anybody give these to the owner that they have.
-                role = None if sql.startswith(("ALTER FUNCTION", "ALTER SCHEMA")) else role
                 if not isinstance(alike(outcome, office, role, sql), str):
                     done.append((role, sql))
                 for _ in range(4):

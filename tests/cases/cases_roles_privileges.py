@@ -24,7 +24,6 @@ def member_clears(f, statement):
     f.expect((got := as_role(tablet, "bob", "TABLE jobs")) == wanted, f"as PostgreSQL: another member now gets {got}, and not {wanted}")
 
 
-@expected_failure
 @case("hole", "GRANT-11")
 def ordinary_member_cannot_take_its_groups_privileges_by_drop_owned(f):
     member_clears(f, "DROP OWNED BY crew")
@@ -68,7 +67,6 @@ def upserts_as_postgresql(f, using):
             f.expect(got == wanted, f"as PostgreSQL: {sql[:60]} gives {got} and not {wanted}")
 
 
-@expected_failure
 @case("promise", "REPORTS-7")
 def upsert_skips_a_visible_row_that_its_where_and_the_update_policy_both_exclude(f):
     upserts_as_postgresql(f, "NOT is_signed")

@@ -49,13 +49,20 @@ pub enum Layer {
 
 impl Layer {
     pub fn of(fact: &Fact) -> Self {
+        Self::of_topic(fact.subject, &fact.topic)
+    }
+
+    pub fn of_topic(subject: Subject, topic: &Topic) -> Self {
         // What is granted to the first login, or by it, is every node's first login's.
         let is_known_only_here = |role| role != ADMINISTRATOR && is_own_role(role);
-        let is_own = match (fact.subject, &fact.topic) {
+        let is_own = match (subject, topic) {
             (Subject::Object(object), _) if is_temporary(object) => return Self::Session,
             (
                 subject,
                 &Topic::Grant {
+                    grantee, grantor, ..
+                }
+                | &Topic::Standing {
                     grantee, grantor, ..
                 },
             ) => {
@@ -63,6 +70,8 @@ impl Layer {
                     || is_known_only_here(grantee)
                     || is_known_only_here(grantor)
             }
+            // Only the fleet's grants can be concurrent.
+            (_, Topic::Revoked { .. }) => false,
             (_, &Topic::MemberOf(group)) if is_own_role(group) => true,
             (Subject::Role(role), _) => is_own_role(role),
             (Subject::Object(_), _) => false,

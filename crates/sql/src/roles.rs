@@ -152,16 +152,14 @@ impl Runner {
     /// The same for a fact that may be so already. Any node may repeat it then, and a full depot records it all the same,
     /// since another may be stating the opposite.
     pub fn state_again(&self, fact: Fact, is_so: bool) -> Result<()> {
-        let rights = self.rights();
-        let may_state = || rights.is_enabled() && self.transaction.require_full_depot().is_ok();
-        if is_so && (rights.has_settled(&fact) || Layer::of(&fact) == Layer::Fleet && !may_state())
-        {
-            if Layer::of(&fact) == Layer::Fleet && may_state() {
-                self.transaction.note_schema_attempt();
-            }
+        if is_so && Layer::of(&fact) == Layer::Fleet && !self.may_state_for_fleet() {
             return Ok(());
         }
         self.state(fact)
+    }
+
+    pub fn may_state_for_fleet(&self) -> bool {
+        self.rights().is_enabled() && self.transaction.require_full_depot().is_ok()
     }
 
     fn actor(&self) -> Actor {

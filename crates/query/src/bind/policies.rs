@@ -150,6 +150,7 @@ impl Binder<'_> {
                     checks.push(RowCheck {
                         event,
                         is_of_new_row,
+                        hides_row: !is_of_new_row && select.is_none_or(|it| it == command),
                         policy,
                         condition,
                     });

@@ -8,7 +8,17 @@ use crate::{Command, Event};
 
 /// For the row that is in the target's slots.
 pub fn check_found_row(write: &Write, event: Event, run: &Run, frame: &[Value]) -> Result<()> {
-    check(write, (event, false), run, frame)
+    check(
+        write,
+        |it| it.event == event && !it.is_of_new_row,
+        run,
+        frame,
+    )
+}
+
+/// Before an ON CONFLICT tests its WHERE on the row that it has found. PostgreSQL lacks this, and so shows the WHERE a hidden row.
+pub fn check_visible(write: &Write, run: &Run, frame: &[Value]) -> Result<()> {
+    check(write, |it| it.hides_row, run, frame)
 }
 
 pub fn check_new_row(
@@ -27,14 +37,23 @@ pub fn check_new_row(
         }
     }
     frame[write.first..write.row_id()].swap_with_slice(&mut row);
-    let outcome = check(write, (event, true), run, frame);
+    let outcome = check(
+        write,
+        |it| it.event == event && it.is_of_new_row,
+        run,
+        frame,
+    );
     frame[write.first..write.row_id()].swap_with_slice(&mut row);
     outcome
 }
 
-fn check(write: &Write, moment: (Event, bool), run: &Run, frame: &[Value]) -> Result<()> {
-    let is_due = |it: &&RowCheck| (it.event, it.is_of_new_row) == moment;
-    for check in write.row_checks.iter().filter(is_due) {
+fn check(
+    write: &Write,
+    is_due: impl Fn(&RowCheck) -> bool,
+    run: &Run,
+    frame: &[Value],
+) -> Result<()> {
+    for check in write.row_checks.iter().filter(|it| is_due(it)) {
         if !check.condition.test(frame, run)? {
             let (row, clause) = match (check.is_of_new_row, write.command) {
                 (true, _) => ("new", ""),

@@ -15,7 +15,7 @@ use super::additions::{
 use super::buffer::Overwritten;
 use super::effects::{Effects, Writer};
 use super::lock::still_qualifies;
-use super::row_checks::{check_found_row, check_new_row};
+use super::row_checks::{check_found_row, check_new_row, check_visible};
 use super::scan::{as_row_id, row_id_value};
 use super::{Input, Operator, Run, evaluate_lazily_into};
 use crate::copying::hidden_choices::has_hidden_choice;
@@ -450,8 +450,7 @@ impl<'p> WriteRows<'p> {
             frame[write.first..write.row_id()].clone_from_slice(&existing.values);
             frame[write.row_id()] = row_id_value(id);
             frame[on_conflict.excluded + self.row.len()] = row_id_value(id);
-            // PostgreSQL tests the WHERE first, and so shows it a hidden row.
-            check_found_row(write, Event::Update, run, frame)?;
+            check_visible(write, run, frame)?;
             for (view, condition) in &on_conflict.visible {
                 if !condition.test(frame, run)? {
                     bail!(
@@ -464,7 +463,9 @@ impl<'p> WriteRows<'p> {
                 .condition
                 .as_ref()
                 .map_or(Ok(true), |condition| condition.test(frame, run))?;
-            if !is_wanted {
+            if is_wanted {
+                check_found_row(write, Event::Update, run, frame)?;
+            } else {
                 transaction.note_locked_row(&run.shared.snapshot, &existing);
             }
             return Ok(Some(

@@ -32,6 +32,8 @@ pub struct RowCheck {
     pub event: Event,
     /// Otherwise it is of the row that a MERGE or an ON CONFLICT has found.
     pub is_of_new_row: bool,
+    /// Whether a found row that fails it may not even be looked at.
+    pub hides_row: bool,
     /// The name of a restrictive policy.
     pub policy: Option<Text>,
     pub condition: Expr,

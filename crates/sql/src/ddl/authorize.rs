@@ -139,9 +139,20 @@ impl Runner {
                 }
                 Ok(())
             }
-            Written::AlterTable(ast::AlterTable { name, .. })
-            | Written::AlterSequence { name, .. }
-            | Written::RefreshMaterializedView { name, .. } => owner_of(&relation(name)),
+            Written::AlterTable(alter) => {
+                owner_of(&relation(&alter.name))?;
+                for action in &alter.actions {
+                    if let ast::TableAction::AddColumn { column, .. } = action
+                        && let Ok(ty) = self.resolve_type(&column.type_name)
+                    {
+                        self.check_may_use_type(&ty)?;
+                    }
+                }
+                Ok(())
+            }
+            Written::AlterSequence { name, .. } | Written::RefreshMaterializedView { name, .. } => {
+                owner_of(&relation(name))
+            }
             Written::CreatePolicy { policy, .. } | Written::AlterPolicy(policy) => {
                 owner_of(&relation(&policy.table))
             }
@@ -151,6 +162,7 @@ impl Runner {
             Written::AlterFunction { function, .. } => {
                 owner_of(&Object::Function(function.clone()))
             }
+            Written::SetOwner { object, owner } if self.keeps_owner(object, owner) => Ok(()),
             Written::SetSchema { object, .. }
             | Written::SetOwner { object, .. }
             | Written::Comment { object, .. }
@@ -202,6 +214,15 @@ impl Runner {
             | Written::ReassignOwned { .. }
             | Written::DropOwned { .. } => Ok(()),
         }
+    }
+
+    /// Anybody may give anything but a relation to the owner that it has.
+    fn keeps_owner(&self, object: &Object, heir: &ast::Role) -> bool {
+        let rights = self.rights();
+        let owner = self.find_object(object).ok().map(|it| rights.owner(it));
+        rights.is_enabled()
+            && !matches!(object, Object::Relation(..))
+            && self.role_id(heir).is_ok_and(|it| Some(it) == owner)
     }
 
     /// Gives the object, if it exists. With `or_of_schema`, the owner of its schema passes too.

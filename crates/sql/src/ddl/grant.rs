@@ -1,4 +1,6 @@
-//! GRANT, REVOKE and `ALTER DEFAULT PRIVILEGES`. Each works out an object's new list of grants as PostgreSQL does, and states the difference.
+//! GRANT, REVOKE and `ALTER DEFAULT PRIVILEGES`. Each finds what it names and who grants it, and changes the [`Lists`].
+
+mod lists;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,8 +8,7 @@ use std::sync::Arc;
 use siding_syntax::ast::{self, FutureKind, GrantTarget, Object, RelationKind, RoutineKind};
 use siding_tables::catalog::{Relation, is_users};
 use siding_tables::rights::{
-    AclItem, Attribute, Fact, Hold, Kind, OWNER, PUBLIC, Place, Privilege, Privileges, RoleId,
-    Subject, Topic, Value,
+    AclItem, Attribute, Hold, Kind, OWNER, PUBLIC, Place, Privilege, Privileges, RoleId, Subject,
 };
 use siding_tables::{Catalog, Oid};
 use siding_values::{Error, Result, bail, error};
@@ -16,22 +17,7 @@ use super::authorize::Owned;
 use crate::names::column_position;
 use crate::roles::{Authority, WITHOUT_FEATURE, needs_feature, permission_denied, undefined_role};
 use crate::runner::Runner;
-
-/// One list of grants.
-#[derive(Clone, Copy)]
-struct List {
-    subject: Subject,
-    place: Place,
-    kind: Kind,
-}
-
-/// What a statement does to one list.
-struct Order<'a> {
-    statement: &'a ast::Grant,
-    grantees: &'a [RoleId],
-    grantor: RoleId,
-    privileges: Privileges,
-}
+use lists::{Entry, Lists, add};
 
 /// What a statement names: the privileges on whole objects, and those on each column. `None` is ALL.
 #[derive(Default)]
@@ -76,28 +62,27 @@ fn check_fit(privileges: Privileges, possible: Privileges, noun: &str) -> Result
     }
 }
 
-/// The item of this grantee and grantor, which is added if there is none.
-fn item_of(items: &mut Vec<AclItem>, grantee: RoleId, grantor: RoleId) -> &mut AclItem {
-    let known = items
-        .iter()
-        .position(|it| (it.grantee, it.grantor) == (grantee, grantor));
-    let place = known.unwrap_or_else(|| {
-        let rank = items.iter().map(|it| it.rank + 1).max().unwrap_or_default();
-        items.push(AclItem {
-            grantee,
+/// Does to one list what a statement says, for each grantee.
+fn carry_out(
+    lists: &mut Lists,
+    (statement, grantees): (&ast::Grant, &[RoleId]),
+    place: Place,
+    (grantor, privileges): (RoleId, Privileges),
+) -> Result<()> {
+    for &grantee in grantees {
+        let entry = Entry {
+            place,
+            grantee: lists.as_listed(grantee),
             grantor,
-            rank,
-            ..AclItem::default()
-        });
-        items.len() - 1
-    });
-    &mut items[place]
-}
-
-fn add(items: &mut Vec<AclItem>, more: AclItem) {
-    let item = item_of(items, more.grantee, more.grantor);
-    item.privileges = item.privileges | more.privileges;
-    item.options = item.options | more.options;
+            privileges,
+        };
+        match (statement.revoke, statement.grant_option) {
+            (true, true) => lists.revoke(entry, Hold::Plainly, statement.cascade)?,
+            (true, false) => lists.revoke(entry, Hold::Not, statement.cascade)?,
+            (false, with_option) => lists.grant(entry, with_option)?,
+        }
+    }
+    Ok(())
 }
 
 impl Runner {
@@ -232,11 +217,7 @@ impl Runner {
         let (Some(kind), catalog) = (object.kind, self.catalog()) else {
             return Err(Error::unsupported("a privilege on this kind of object"));
         };
-        let list = |place| List {
-            subject: Subject::Object(object.oid),
-            place,
-            kind,
-        };
+        let mut lists = Lists::new(self.rights(), Subject::Object(object.oid), kind);
         let relation = catalog.relation(object.oid);
         let mut columns = BTreeMap::new();
         if let Some(wanted) = named.whole {
@@ -245,7 +226,7 @@ impl Runner {
                 .transpose()?;
             self.grant_on_list(
                 object,
-                list(Place::Whole),
+                (&mut lists, Place::Whole),
                 (statement, grantees),
                 wanted,
                 true,
@@ -289,9 +270,15 @@ impl Runner {
             columns.insert(place, (wanted.map(|it| it | implied), true));
         }
         for (place, (wanted, is_named)) in columns {
-            self.grant_on_list(object, list(place), (statement, grantees), wanted, is_named)?;
+            self.grant_on_list(
+                object,
+                (&mut lists, place),
+                (statement, grantees),
+                wanted,
+                is_named,
+            )?;
         }
-        Ok(())
+        self.state_lists(lists)
     }
 
     /// `GRANT ON TABLE` takes a sequence too, and then passes over what a sequence does not have.
@@ -321,20 +308,21 @@ impl Runner {
     fn grant_on_list(
         &self,
         object: &Owned,
-        list: List,
+        (lists, place): (&mut Lists, Place),
         (statement, grantees): (&ast::Grant, &[RoleId]),
         wanted: Option<Privileges>,
         is_named: bool,
     ) -> Result<()> {
-        let possible = match list.place {
-            Place::Whole => list.kind.privileges(),
+        let kind = lists.kind;
+        let possible = match place {
+            Place::Whole => kind.privileges(),
             _ => Privileges::OF_COLUMN,
         };
         let all = wanted.unwrap_or(possible);
-        let (authority, owner) = (self.authority(), self.rights().owner(object.oid));
-        let (grantor, privileges) = self.best_grantor(object.oid, list, all);
-        let has_some = [Place::Whole, list.place].into_iter().any(|place| {
-            let granted = authority.granted(object.oid, place, list.kind);
+        let authority = self.authority();
+        let (grantor, privileges) = self.best_grantor(object.oid, (place, kind), all);
+        let has_some = [Place::Whole, place].into_iter().any(|place| {
+            let granted = authority.granted(object.oid, place, kind);
             !((granted.privileges | granted.options) & possible).is_empty()
         });
         if !has_some && is_named {
@@ -358,18 +346,16 @@ impl Runner {
                 ),
             });
         }
-        let as_listed = |role: &RoleId| if *role == owner { OWNER } else { *role };
-        let order = Order {
-            statement,
-            grantees: &Vec::from_iter(grantees.iter().map(as_listed)),
-            grantor,
-            privileges,
-        };
-        self.carry_out(&order, list, is_named)
+        carry_out(lists, (statement, grantees), place, (grantor, privileges))
     }
 
     /// Of the roles that the current one acts as, the first that may pass on most of `wanted`, and what that is.
-    fn best_grantor(&self, object: Oid, list: List, wanted: Privileges) -> (RoleId, Privileges) {
+    fn best_grantor(
+        &self,
+        object: Oid,
+        (place, kind): (Place, Kind),
+        wanted: Privileges,
+    ) -> (RoleId, Privileges) {
         let authority = self.authority();
         if authority.owns_everything()
             || authority.role == authority.rights.owner(object) && authority.owns(object)
@@ -377,7 +363,7 @@ impl Runner {
             return (OWNER, wanted);
         }
         let acls =
-            [Place::Whole, list.place].map(|it| authority.rights.acl(list.subject, it, list.kind));
+            [Place::Whole, place].map(|it| authority.rights.acl(Subject::Object(object), it, kind));
         let mut best = (authority.role, Privileges::NONE);
         for role in [authority.role].into_iter().chain(authority.inherited()) {
             let own = acls.iter().flatten().filter(|it| it.grantee == role);
@@ -395,127 +381,41 @@ impl Runner {
         best
     }
 
-    fn carry_out(&self, order: &Order, list: List, is_named: bool) -> Result<()> {
-        let (rights, statement) = (self.rights(), order.statement);
-        let mut items = rights.acl(list.subject, list.place, list.kind);
-        let above = match list.place {
-            Place::Column(_) => rights.acl(list.subject, Place::Whole, list.kind),
-            _ => Vec::new(),
-        };
-        for &grantee in order.grantees {
-            if !statement.revoke && statement.grant_option {
-                check_may_get_option(order, grantee, &items, &above)?;
-            }
-            let item = item_of(&mut items, grantee, order.grantor);
-            match (statement.revoke, statement.grant_option) {
-                (true, true) => item.options = item.options - order.privileges,
-                (true, false) => item.set(order.privileges, Hold::Not),
-                (false, true) => item.set(order.privileges, Hold::ToPassOn),
-                (false, false) => item.privileges = item.privileges | order.privileges,
-            }
-        }
-        items.retain(|it| !it.privileges.is_empty());
-        let founded = AclItem::founded(&items, &above);
-        if founded != items && !statement.cascade {
-            let error = error!(DEPENDENT_OBJECTS_STILL_EXIST, "dependent privileges exist");
-            return Err(error.with_hint("Use CASCADE to revoke them too."));
-        }
-        self.state_acl(list, &founded, Some(order).filter(|_| is_named))
+    /// After a change of an object's owner.
+    pub(super) fn hand_grants_over(&self, object: Oid, kind: Kind) -> Result<()> {
+        let mut lists = Lists::new(self.rights(), Subject::Object(object), kind);
+        lists.merge_into_owner(self.rights().owner(object));
+        self.state_lists(lists)
     }
 
-    /// States what it takes for a list to have `items`, and again whatever else `order` names.
-    fn state_acl(&self, list: List, items: &[AclItem], order: Option<&Order>) -> Result<()> {
-        let mut pairs = BTreeMap::<_, [AclItem; 2]>::new();
-        let old = self
-            .rights()
-            .stated_acl(list.subject, list.place, list.kind);
-        for (side, items) in [&old[..], items].into_iter().enumerate() {
-            for item in items {
-                pairs.entry((item.grantee, item.grantor)).or_default()[side] = *item;
-            }
-        }
-        for (order, grantee) in order
-            .iter()
-            .flat_map(|it| it.grantees.iter().map(move |role| (it, role)))
-        {
-            pairs.entry((*grantee, order.grantor)).or_default();
-        }
-        for ((grantee, grantor), [old, new]) in pairs {
-            let named = order.filter(|it| it.grantor == grantor && it.grantees.contains(&grantee));
-            for privilege in list.kind.privileges().iter() {
-                let hold = new.hold(privilege);
-                let is_so = hold == old.hold(privilege);
-                if is_so && !named.is_some_and(|it| it.privileges.contains(privilege)) {
-                    continue;
-                }
-                let topic = Topic::Grant {
-                    place: list.place,
-                    grantee,
-                    grantor,
-                    privilege,
-                };
-                let rank = if hold == Hold::Not { 0 } else { new.rank };
-                let fact = Fact {
-                    subject: list.subject,
-                    topic,
-                    value: Value::Held { hold, rank },
-                };
-                self.state_again(fact, is_so)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Puts other roles in the place of some in all of an object's grants. A grant goes if there is none for one of its roles.
-    pub(super) fn rewrite_grants(
-        &self,
-        subject: Subject,
-        kind: Kind,
-        replace: impl Fn(RoleId) -> Option<RoleId>,
-    ) -> Result<()> {
-        for place in self.rights().places(subject) {
-            self.rewrite_list(
-                List {
-                    subject,
-                    place,
-                    kind,
-                },
-                &replace,
-            )?;
-        }
-        Ok(())
-    }
-
-    fn rewrite_list(&self, list: List, replace: &impl Fn(RoleId) -> Option<RoleId>) -> Result<()> {
-        let (rights, mut items) = (self.rights(), Vec::new());
-        let old = rights.stated_acl(list.subject, list.place, list.kind);
-        for item in &old {
-            if let Some((grantee, grantor)) = replace(item.grantee).zip(replace(item.grantor)) {
-                add(
-                    &mut items,
-                    AclItem {
-                        grantee,
-                        grantor,
-                        ..*item
-                    },
-                );
-                let added = item_of(&mut items, grantee, grantor);
-                let known = old
-                    .iter()
-                    .find(|it| (it.grantee, it.grantor) == (grantee, grantor));
-                added.rank = known.unwrap_or(item).rank;
-            }
-        }
-        if items == old {
+    /// For DROP OWNED. As in PostgreSQL it is a `REVOKE ALL .. CASCADE`, and so leaves what others have granted.
+    pub(super) fn revoke_all(&self, object: &Owned, role: RoleId) -> Result<()> {
+        let Some(kind) = object.kind else {
             return Ok(());
-        }
-        let above = rights.acl(list.subject, Place::Whole, list.kind);
-        let above = if matches!(list.place, Place::Column(_)) {
-            &above[..]
-        } else {
-            &[]
         };
-        self.state_acl(list, &AclItem::founded(&items, above), None)
+        if self.has_grants_on(object, role) {
+            let statement = ast::Grant {
+                revoke: true,
+                privileges: Vec::new(),
+                target: GrantTarget::Objects(Vec::new()),
+                grantees: Vec::new(),
+                grant_option: false,
+                grantor: None,
+                cascade: true,
+            };
+            return self.grant_on(object, &statement, &[role], &Named::by(&statement)?);
+        }
+        // Another depot may be giving the role its first privilege here.
+        let (grantor, privileges) =
+            self.best_grantor(object.oid, (Place::Whole, kind), kind.privileges());
+        let entry = Entry {
+            place: Place::Whole,
+            grantee: role,
+            grantor,
+            privileges,
+        };
+        let lists = Lists::new(self.rights(), Subject::Object(object.oid), kind);
+        self.state_revocation(&lists, entry, Hold::Not)
     }
 
     fn grant_on_future(
@@ -563,25 +463,17 @@ impl Runner {
                 }
             };
             self.check_member_of(creator)?;
-            let as_listed = |role: &RoleId| if *role == creator { OWNER } else { *role };
-            let order = Order {
-                statement,
-                grantees: &Vec::from_iter(grantees.iter().map(as_listed)),
-                grantor: OWNER,
-                privileges,
-            };
+            let mut lists = Lists::new(self.rights(), Subject::Role(creator), kind);
             for &schema in &schemas {
-                let (subject, place) = (Subject::Role(creator), Place::Future { schema, kind });
-                self.carry_out(
-                    &order,
-                    List {
-                        subject,
-                        place,
-                        kind,
-                    },
-                    true,
+                let place = Place::Future { schema, kind };
+                carry_out(
+                    &mut lists,
+                    (statement, grantees),
+                    place,
+                    (OWNER, privileges),
                 )?;
             }
+            self.state_lists(lists)?;
         }
         Ok(())
     }
@@ -634,40 +526,43 @@ impl Runner {
         // PostgreSQL sorts them by the grantees' OIDs, which ours do not follow.
         all.sort_by_key(|it| it.grantee.min(OWNER + 1));
         let mut items = Vec::new();
-        all.into_iter().for_each(|it| add(&mut items, it));
+        for item in all {
+            add(&mut items, item);
+        }
         items
             .iter_mut()
             .for_each(|it| it.rank += u32::from(it.grantee != PUBLIC));
-        let (subject, place) = (Subject::Object(object.oid), Place::Whole);
-        self.state_acl(
-            List {
-                subject,
-                place,
-                kind,
-            },
-            &items,
-            None,
-        )
+        let mut lists = Lists::new(rights, Subject::Object(object.oid), kind);
+        *lists.items(Place::Whole) = items;
+        self.state_lists(lists)
     }
 
     /// For DROP OWNED: those of these roles, and what others' give them.
     pub(super) fn forget_default_privileges(&self, roles: &[RoleId]) -> Result<()> {
         for (creator, _) in self.rights().roles() {
             for (place, kind) in self.default_privileges_of(creator) {
-                let subject = Subject::Role(creator);
-                let list = List {
-                    subject,
-                    place,
-                    kind,
+                let mut lists = Lists::new(self.rights(), Subject::Role(creator), kind);
+                let is_theirs = roles.contains(&creator);
+                let usual = match place {
+                    Place::Future { schema: 0, .. } => kind.usual_acl(),
+                    _ => Vec::new(),
                 };
-                match place {
-                    _ if !roles.contains(&creator) => self
-                        .rewrite_list(list, &|role| Some(role).filter(|it| !roles.contains(it)))?,
-                    Place::Future { schema: 0, .. } => {
-                        self.state_acl(list, &kind.usual_acl(), None)?
+                for item in lists.items(place).clone() {
+                    let is_usual = usual.iter().any(|it| it.grantee == item.grantee);
+                    if roles.contains(&item.grantee) || is_theirs && !is_usual {
+                        let entry = Entry {
+                            place,
+                            grantee: item.grantee,
+                            grantor: item.grantor,
+                            privileges: kind.privileges(),
+                        };
+                        lists.revoke(entry, Hold::Not, true)?;
                     }
-                    _ => self.state_acl(list, &[], None)?,
                 }
+                if is_theirs {
+                    *lists.items(place) = usual;
+                }
+                self.state_lists(lists)?;
             }
         }
         Ok(())
@@ -730,35 +625,4 @@ impl Runner {
         self.warn(warning.with_hint(WITHOUT_FEATURE));
         Ok(())
     }
-}
-
-fn check_may_get_option(
-    order: &Order,
-    grantee: RoleId,
-    items: &[AclItem],
-    above: &[AclItem],
-) -> Result<()> {
-    if grantee == PUBLIC {
-        bail!(
-            INVALID_GRANT_OPERATION,
-            "grant options can only be granted to roles"
-        );
-    }
-    let mut without = items.to_vec();
-    for item in without.iter_mut().filter(|it| it.grantee == grantee) {
-        item.options = Privileges::NONE;
-    }
-    let left = AclItem::founded(&without, above);
-    let own = left
-        .iter()
-        .chain(above)
-        .filter(|it| it.grantee == order.grantor);
-    let options = own.fold(Privileges::NONE, |all, it| all | it.options);
-    if order.grantor != OWNER && !(order.privileges - options).is_empty() {
-        bail!(
-            INVALID_GRANT_OPERATION,
-            "grant options cannot be granted back to your own grantor"
-        );
-    }
-    Ok(())
 }

@@ -11,7 +11,7 @@ use siding_tables::catalog::{
     Definition, Function, Policy, Relation, TEMPORARY_SCHEMA, is_temporary,
 };
 use siding_tables::rights::{
-    ADMINISTRATOR, Attribute, DATABASE, Fact, Kind, OWNER, Place, Privilege, RoleId, Subject,
+    ADMINISTRATOR, AclItem, Attribute, DATABASE, Fact, Kind, Place, Privilege, RoleId, Subject,
     Topic, Value, is_fleets_role, is_own_role,
 };
 use siding_tables::{Oid, TableLock, Wait};
@@ -27,6 +27,11 @@ fn owned_by(object: Oid, owner: Option<RoleId>) -> Fact {
         topic: Topic::Owner,
         value: Value::Owner(owner),
     }
+}
+
+fn is_named(role: RoleId, acl: &[AclItem]) -> bool {
+    acl.iter()
+        .any(|it| it.grantee == role || it.grantor == role)
 }
 
 /// What to record of an object that is to be this role's.
@@ -178,7 +183,7 @@ impl Runner {
         Ok(())
     }
 
-    /// `OWNER TO`, for a role that owns the object.
+    /// `OWNER TO`, for a role that owns the object or names the owner that it has.
     pub(super) fn set_owner(&self, object: Oid, written: &ast::Role) -> Result<()> {
         if !self.rights().is_enabled() {
             return self.name_owner(object, written);
@@ -199,6 +204,10 @@ impl Runner {
         };
         let (rights, catalog) = (self.rights(), self.catalog());
         let is_changed = rights.owner(object) != heir;
+        if !is_changed && self.check_owner(object).is_err() {
+            return Ok(());
+        }
+        self.check_owner(object)?;
         if let Some(Relation::Index(index)) = catalog.relation(object) {
             if rights.owner(index.table) != heir {
                 let name = &index.name;
@@ -227,7 +236,11 @@ impl Runner {
         let is_so = recorded == rights.stated_owner(object.oid)
             || !is_function && recorded.unwrap_or(ADMINISTRATOR) == rights.owner(object.oid);
         if is_so {
-            return Ok(());
+            // Another depot may be giving it to someone else.
+            return match recorded {
+                Some(_) => self.state_again(owned_by(object.oid, recorded), true),
+                None => Ok(()),
+            };
         }
         if !self.is_superuser() {
             self.check_member_of(heir)?;
@@ -256,11 +269,7 @@ impl Runner {
     fn hand_over(&self, object: Oid, owner: Option<RoleId>) -> Result<()> {
         self.state(owned_by(object, owner))?;
         let kind = self.owned(object, &self.catalog()).and_then(|it| it.kind);
-        let (Some(kind), heir) = (kind, self.rights().owner(object)) else {
-            return Ok(());
-        };
-        let as_owner = |role| Some(if role == heir { OWNER } else { role });
-        self.rewrite_grants(Subject::Object(object), kind, as_owner)
+        kind.map_or(Ok(()), |kind| self.hand_grants_over(object, kind))
     }
 
     /// `OWNER TO` before the feature is enabled. It changes nothing but the name that a function goes by.
@@ -359,8 +368,10 @@ impl Runner {
                         .is_none()
                         .then_some(object.oid),
                 );
-            } else if let Some(kind) = object.kind {
-                self.rewrite_grants(Subject::Object(object.oid), kind, others)?;
+            } else {
+                for &role in &roles {
+                    self.revoke_all(&object, role)?;
+                }
             }
         }
         self.forget_default_privileges(&roles)?;
@@ -391,30 +402,21 @@ impl Runner {
     /// Before DROP ROLE. What is recorded as the first login's outlasts it.
     pub fn check_role_unused(&self, role: RoleId, name: &str) -> Result<()> {
         let (rights, catalog, mut uses) = (self.rights(), self.catalog(), Vec::new());
-        let is_named = |subject, place, kind| {
-            let acl = rights.acl(subject, place, kind);
-            acl.iter()
-                .any(|it| it.grantee == role || it.grantor == role)
-        };
         for subject in rights.subjects().filter(|_| role != ADMINISTRATOR) {
             match subject {
                 Subject::Object(oid) if let Some(it) = self.owned(oid, &catalog) => {
-                    let is_live = |place: &Place| self.is_live_place(oid, *place, &catalog);
-                    let mut places = rights.places(subject).into_iter().filter(is_live);
                     if rights.owner(oid) == role {
                         uses.push(format!("owner of {} {}", it.noun, it.name));
-                    } else if places
-                        .any(|at| it.kind.is_some_and(|kind| is_named(subject, at, kind)))
-                    {
+                    } else if self.has_grants_on(&it, role) {
                         uses.push(format!("privileges for {} {}", it.noun, it.name));
                     }
                 }
                 Subject::Object(_) => {}
                 Subject::Role(creator) => {
                     let mut defaults = self.default_privileges_of(creator).into_iter();
-                    if defaults
-                        .any(|(place, kind)| creator == role || is_named(subject, place, kind))
-                    {
+                    if defaults.any(|(place, kind)| {
+                        creator == role || is_named(role, &rights.acl(subject, place, kind))
+                    }) {
                         let creator = rights.name(creator).unwrap_or_default();
                         uses.push(format!("default privileges of role {creator}"));
                     }
@@ -433,6 +435,16 @@ impl Runner {
             "role \"{name}\" cannot be dropped because some objects depend on it"
         );
         Err(error.with_detail(uses.join("\n")))
+    }
+
+    /// Whether a role has been given a privilege on an object, or has given one.
+    pub(super) fn has_grants_on(&self, object: &Owned, role: RoleId) -> bool {
+        let (rights, catalog, subject) =
+            (self.rights(), self.catalog(), Subject::Object(object.oid));
+        let is_live = |place: &Place| self.is_live_place(object.oid, *place, &catalog);
+        let mut places = rights.places(subject).into_iter().filter(is_live);
+        (object.kind)
+            .is_some_and(|kind| places.any(|it| is_named(role, &rights.acl(subject, it, kind))))
     }
 
     /// False for a column that has been dropped.

@@ -87,7 +87,7 @@ impl Runner {
         }
         self.check_own_code("change roles")?;
         let rights = self.rights();
-        let is_fleets = rights.is_enabled() && self.transaction.require_full_depot().is_ok();
+        let is_fleets = self.may_state_for_fleet();
         match rights.role_named(name) {
             _ if name.starts_with("pg_") => {
                 bail!(RESERVED_NAME, "role name \"{name}\" is reserved")

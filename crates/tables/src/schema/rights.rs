@@ -4,12 +4,13 @@
 //! together with the objects that they are about. They are kept beside the [`Catalog`](super::catalog::Catalog) and not in it,
 //! for two reasons. A transaction may go on with an older catalog, but never with older rights. And any full depot may change
 //! them at any time, without the right to change the schema, since two statements that did not know of each other
-//! [meet on the safer side](Value::safer).
+//! [meet on the safer side](Value::safer), and a `REVOKE` [beats all that it covers](revocations).
 //!
 //! A node lays its own facts over the fleet's with [`Rights::state`], and a transaction its changes over those.
 
 mod acl;
 mod facts;
+mod revocations;
 pub(crate) mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +32,8 @@ pub struct Rights {
     version: u64,
     is_enabled: bool,
     subjects: OrdMap<Subject, Arc<BTreeMap<Topic, Stated>>>,
+    /// See [`Self::latest_cells`].
+    latest: OrdMap<Subject, Vec<ColumnId>>,
     /// Of the roles that exist. Of two with one name, a node's own has the lower id.
     names: OrdSet<(String, RoleId)>,
     /// See [`RightsChange::verifiers`].
@@ -88,7 +91,12 @@ impl Rights {
         Some(&self.subjects.get(&subject)?.get(topic)?.value)
     }
 
-    /// Whether stating this would add nothing, not even in a merge.
+    /// The stored cells about a subject that no other came after. Whoever has seen these has seen them all.
+    pub fn latest_cells(&self, subject: Subject) -> Vec<ColumnId> {
+        self.latest.get(&subject).cloned().unwrap_or_default()
+    }
+
+    /// Whether this is so, by no more than one statement.
     pub fn has_settled(&self, fact: &Fact) -> bool {
         let topics = self.subjects.get(&fact.subject);
         let stated = topics.and_then(|it| it.get(&fact.topic));

@@ -18,6 +18,9 @@ pub struct AclItem {
     pub privileges: Privileges,
     /// Those that the grantee may pass on.
     pub options: Privileges,
+    /// Those that count although the grantor has no option of its own. PostgreSQL leaves a grant if one of the grantor's groups
+    /// has the option, or if it is on a column and the option was on the table. The statement that leaves it says so.
+    pub standing: Privileges,
     pub rank: u32,
 }
 
@@ -148,8 +151,8 @@ impl AclItem {
             grantee,
             grantor: OWNER,
             privileges,
-            options: Privileges::NONE,
             rank,
+            ..Self::default()
         }
     }
 
@@ -170,8 +173,38 @@ impl AclItem {
         self.options = changed(self.options, Hold::ToPassOn);
     }
 
-    /// Of `items`, what goes back to the owner by grant options. `above` are the table's, for those of a column.
-    pub fn founded(items: &[Self], above: &[Self]) -> Vec<Self> {
+    /// Those of how it holds a privilege, and of whether that is standing.
+    pub fn topics(&self, place: Place, privilege: Privilege) -> [Topic; 2] {
+        let (grantee, grantor) = (self.grantee, self.grantor);
+        [
+            Topic::Grant {
+                place,
+                grantee,
+                grantor,
+                privilege,
+            },
+            Topic::Standing {
+                place,
+                grantee,
+                grantor,
+                privilege,
+            },
+        ]
+    }
+
+    /// Marks what would not count otherwise.
+    pub fn mark_standing(items: &mut [Self], above: &[Self]) {
+        for item in &mut *items {
+            item.standing = Privileges::NONE;
+        }
+        let founded = Self::founded(items, above);
+        for (item, founded) in items.iter_mut().zip(founded) {
+            item.standing = item.privileges - founded.privileges;
+        }
+    }
+
+    /// Of each of `items`, what is standing or goes back to the owner by grant options. `above` are the table's, for those of a column.
+    fn founded(items: &[Self], above: &[Self]) -> Vec<Self> {
         let mut founded = items.to_vec();
         for item in founded.iter_mut().filter(|it| it.grantor != OWNER) {
             item.set(item.privileges, Hold::Not);
@@ -184,19 +217,18 @@ impl AclItem {
                 }
                 let sources = founded.iter().chain(above);
                 let sources = sources.filter(|it| it.grantee == item.grantor);
-                let allowed = sources.fold(Privileges::NONE, |all, it| all | it.options);
+                let allowed = sources.fold(item.standing, |all, it| all | it.options);
                 has_grown |= item.privileges & allowed != founded[place].privileges;
                 founded[place].privileges = item.privileges & allowed;
                 founded[place].options = item.options & allowed;
             }
         }
-        founded.retain(|it| !it.privileges.is_empty());
         founded
     }
 }
 
 impl Rights {
-    /// The grants that count. One whose grantor has lost the option does not, as when another depot has revoked that meanwhile.
+    /// The grants that count. One does not if its grantor has lost the option by a statement that did not know of it.
     pub fn acl(&self, subject: Subject, place: Place, kind: Kind) -> Vec<AclItem> {
         let mut items = self.stated_acl(subject, place, kind);
         let exists = |role| role <= OWNER || !self.is_dropped(role);
@@ -208,7 +240,17 @@ impl Rights {
             Place::Column(_) => self.acl(subject, Place::Whole, kind),
             _ => Vec::new(),
         };
-        AclItem::founded(&items, &above)
+        for item in &mut items {
+            for privilege in item.privileges.iter() {
+                let [_, of_standing] = item.topics(place, privilege);
+                if self.value(subject, &of_standing) == Some(&Value::Allowed(true)) {
+                    item.standing = item.standing | privilege.into();
+                }
+            }
+        }
+        let mut founded = AclItem::founded(&items, &above);
+        founded.retain(|it| !it.privileges.is_empty());
+        founded
     }
 
     /// All that have been made and not revoked, in that order.

@@ -1,8 +1,10 @@
-//! What can be said about roles and objects. These types are stored and sent: only ever append variants.
+//! What can be said about roles and objects. These types are stored and sent: only ever append variants, and keep a new one
+//! [from the nodes that cannot read it](Topic::is_known_to_all).
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use siding_store::ColumnId;
 
 use crate::schema::catalog::Oid;
 use crate::schema::catalog::identity::hash_within;
@@ -89,6 +91,28 @@ pub enum Topic {
         grantor: RoleId,
         privilege: Privilege,
     },
+    /// Whether that grant is [standing](super::AclItem::standing).
+    Standing {
+        place: Place,
+        grantee: RoleId,
+        grantor: RoleId,
+        privilege: Privilege,
+    },
+    /// A `REVOKE`, which leaves at most `to` of each concurrent grant there, by any grantor. A table's covers its columns.
+    /// None replaces another.
+    Revoked {
+        place: Place,
+        grantee: RoleId,
+        privilege: Privilege,
+        to: Hold,
+    },
+}
+
+impl Topic {
+    /// Whether 0.7.0 can read it. Among the statements that it looks at, any other would make it pass over them all.
+    pub(super) fn is_known_to_all(&self) -> bool {
+        !matches!(self, Self::Standing { .. } | Self::Revoked { .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -170,6 +194,8 @@ pub enum Value {
     Text(Option<String>),
     Secret(Option<Vec<u8>>),
     Owner(Option<RoleId>),
+    /// The subject's [latest cells](super::Rights::latest_cells) when the statement ran.
+    Seen(Vec<ColumnId>),
 }
 
 impl Value {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! table       row                    column         value
-//! FACTS       a role or an object    a random one   what one commit has stated about it, as `Statement`s
+//! FACTS       a role or an object    a random one   what one commit has stated about it: `Statement`s, and an `Appendix`
 //! VERIFIERS   a role                 VALUE          what tablets check its password by, or nothing
 //! KEYS        a key and a depot      VALUE          the key's id, the depot, and the key as only that depot can read it
 //! ```
@@ -20,6 +20,7 @@ use siding_store::{
     ColumnId, Document, Location, NodeId, RowId, RowKey, Snapshot, TableId, WriteSet,
 };
 
+use super::revocations::{Lineage, Revocations};
 use super::{Fact, Rights, RoleId, Stated, Subject, Topic, Value, new_version};
 use crate::schema::catalog::identity::stable_hash;
 use crate::schema::catalog::stored::to_bytes;
@@ -41,10 +42,43 @@ struct Statement {
     replaces: Vec<ColumnId>,
 }
 
+/// The end of a cell, which 0.7.0 neither writes nor reads.
+#[derive(Default, Serialize, Deserialize)]
+struct Appendix {
+    /// The subject's [latest cells](Rights::latest_cells) at the commit.
+    seen: Vec<ColumnId>,
+    /// Those that are not [known to all](Topic::is_known_to_all).
+    statements: Vec<Statement>,
+}
+
+/// A cell of `FACTS`.
+#[derive(Default)]
+struct Record {
+    statements: Vec<Statement>,
+    appendix: Option<Appendix>,
+}
+
+impl Record {
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = to_bytes(&self.statements);
+        bytes.extend(self.appendix.iter().flat_map(to_bytes));
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Self {
+        let (statements, rest) = postcard::take_from_bytes(bytes).unwrap_or_default();
+        let appendix = postcard::from_bytes(rest).ok();
+        Self {
+            statements,
+            appendix,
+        }
+    }
+}
+
 /// What one commit writes.
 #[derive(Default)]
 pub struct RightsChange {
-    statements: BTreeMap<Subject, Vec<Statement>>,
+    records: BTreeMap<Subject, Record>,
     /// For each role that may log in on tablets, what they check its password by. Nothing takes that back.
     pub verifiers: Vec<(RoleId, Vec<u8>)>,
     /// Keys, each wrapped for one depot.
@@ -70,7 +104,15 @@ impl RightsChange {
     pub fn state(&mut self, fact: Fact, seen: &Rights) {
         let topics = seen.subjects.get(&fact.subject);
         let stated = topics.and_then(|it| it.get(&fact.topic));
-        let statements = self.statements.entry(fact.subject).or_default();
+        let record = self.records.entry(fact.subject).or_default();
+        let appendix = record.appendix.get_or_insert_with(|| Appendix {
+            seen: seen.latest_cells(fact.subject),
+            statements: Vec::new(),
+        });
+        let statements = match fact.topic.is_known_to_all() {
+            true => &mut record.statements,
+            false => &mut appendix.statements,
+        };
         statements.push(Statement {
             replaces: stated.map_or(Vec::new(), |it| it.cells.clone()),
             topic: fact.topic,
@@ -79,7 +121,7 @@ impl RightsChange {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.statements.is_empty() && self.verifiers.is_empty() && self.keys.is_empty()
+        self.records.is_empty() && self.verifiers.is_empty() && self.keys.is_empty()
     }
 
     pub(crate) fn write(&self, now: &Snapshot, draft: &mut WriteSet) -> siding_store::Result<()> {
@@ -91,8 +133,8 @@ impl RightsChange {
             let column = column.or_else(|| unused.next()).expect("it has no end");
             draft.update(key, &seen, Location::GLOBAL, [(column, value)])
         };
-        for (subject, statements) in &self.statements {
-            put(FACTS, row_of(*subject), None, &to_bytes(statements))?;
+        for (subject, record) in &self.records {
+            put(FACTS, row_of(*subject), None, &record.encode())?;
         }
         for (role, verifier) in &self.verifiers {
             put(VERIFIERS, RowId((*role).into()), Some(VALUE), verifier)?;
@@ -122,12 +164,21 @@ pub(crate) fn rows_of_roles(now: &Snapshot) -> siding_store::Result<Vec<(RowKey,
     Ok(rows)
 }
 
-/// What the cells of one subject come to.
-fn resolve<'a>(cells: impl Iterator<Item = (ColumnId, &'a [u8])>) -> BTreeMap<Topic, Stated> {
-    let mut statements = Vec::new();
-    for (cell, bytes) in cells {
-        let of_cell: Vec<Statement> = postcard::from_bytes(bytes).unwrap_or_default();
-        statements.extend(of_cell.into_iter().map(|it| (cell, it)));
+/// What the cells of one subject come to, and the latest of them.
+fn resolve<'a>(
+    cells: impl Iterator<Item = (ColumnId, &'a [u8])>,
+) -> (BTreeMap<Topic, Stated>, Vec<ColumnId>) {
+    let records = Vec::from_iter(cells.map(|(cell, bytes)| (cell, Record::decode(bytes))));
+    let (mut statements, mut revocations, mut seen) =
+        (Vec::new(), Revocations::default(), Vec::new());
+    for (number, (cell, record)) in records.iter().enumerate() {
+        seen.push((*cell, record.appendix.as_ref().map(|it| &it.seen[..])));
+        let appended = record.appendix.iter().flat_map(|it| &it.statements);
+        for statement in record.statements.iter().chain(appended) {
+            if !revocations.add(number, &statement.topic, &statement.value) {
+                statements.push((*cell, statement));
+            }
+        }
     }
     let mut replaced = BTreeSet::new();
     for (_, statement) in &statements {
@@ -144,7 +195,11 @@ fn resolve<'a>(cells: impl Iterator<Item = (ColumnId, &'a [u8])>) -> BTreeMap<To
             stated.cells.push(*cell);
         }
     }
-    topics
+    let lineage = Lineage::new(&seen);
+    for (topic, stated) in &mut topics {
+        revocations.limit(topic, stated, &lineage);
+    }
+    (topics, lineage.latest())
 }
 
 impl Rights {
@@ -156,7 +211,9 @@ impl Rights {
             match key.table {
                 FACTS => {
                     let cells = document.columns().map(|it| (it.column, &it.value[..]));
-                    next.change(subject_of(key.row), |it| *it = Arc::new(resolve(cells)));
+                    let (subject, (topics, latest)) = (subject_of(key.row), resolve(cells));
+                    next.change(subject, |it| *it = Arc::new(topics));
+                    next.latest.insert(subject, latest);
                 }
                 VERIFIERS if value.is_empty() => _ = next.verifiers.remove(&(key.row.0 as RoleId)),
                 VERIFIERS => _ = next.verifiers.insert(key.row.0 as RoleId, value.into()),
@@ -188,7 +245,9 @@ mod tests {
     const TOPIC: Topic = Topic::Attribute(Attribute::Login);
 
     fn stated(cells: &Cells) -> Option<Stated> {
-        resolve(cells.iter().map(|(cell, bytes)| (*cell, &bytes[..]))).remove(&TOPIC)
+        resolve(cells.iter().map(|(cell, bytes)| (*cell, &bytes[..])))
+            .0
+            .remove(&TOPIC)
     }
 
     /// The model: a login is allowed if every statement that forbade it was known to the maker of a later one.
