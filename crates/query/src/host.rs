@@ -102,8 +102,8 @@ pub trait Host: Context {
     /// new one, or for a DELETE the old one, if the trigger did not fire), or `None` to skip the row.
     fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>>;
 
-    /// Carries out a referential action, which `pg_trigger_depth()` counts as a trigger.
-    fn within_action(&self, act: Box<dyn FnOnce() -> Result<()> + '_>) -> Result<()>;
+    /// Carries out a referential action on a table, as its owner. `pg_trigger_depth()` counts it as a trigger.
+    fn within_action(&self, table: Oid, act: Box<dyn FnOnce() -> Result<()> + '_>) -> Result<()>;
 
     /// The session's budget, which sorts, hash tables and buffers draw on.
     fn memory(&self) -> &Memory;

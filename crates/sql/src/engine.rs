@@ -102,6 +102,7 @@ impl Engine {
     /// The login with this name, if this is its password. It takes as long for a name that is unknown.
     pub fn check_password(&self, name: &str, password: &str) -> Option<Login> {
         let login = self.logins.login(name).ok().flatten();
+        let login = login.filter(|it| !it.is_kept_off);
         Verifier::fits(
             login.as_ref().and_then(|login| login.verifier.as_ref()),
             password,
@@ -178,7 +179,7 @@ impl Engine {
             .inspect_err(|_| self.disconnect(process_id))
     }
 
-    /// Fails if the login was dropped, or given another password, while its client was logging in.
+    /// Fails if the login was dropped, or given another password, while its client was logging in, or if it may not use this node.
     fn check_unchanged(&self, proven: &Login) -> Result<()> {
         let now = self.login(&proven.name)?.unwrap_or_default();
         if (now.role, &now.verifier) != (proven.role, &proven.verifier) {
@@ -187,6 +188,16 @@ impl Engine {
                 "password authentication failed for user \"{}\"",
                 proven.name
             );
+        }
+        if now.is_kept_off {
+            let error = error!(
+                INVALID_AUTHORIZATION_SPECIFICATION,
+                "role \"{}\" is allowed on tablets and reaches every table, so it may not log in on a depot",
+                proven.name
+            );
+            return Err(error.with_hint(
+                "Whoever steals a tablet could guess its password. Use another role on depots.",
+            ));
         }
         Ok(())
     }

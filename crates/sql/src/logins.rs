@@ -7,7 +7,7 @@ mod fleet_spare;
 mod secrets;
 mod verifier;
 
-pub use secrets::can_become_superuser;
+pub use secrets::{can_become_superuser, is_kept_off_depots};
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,6 +35,8 @@ pub struct Login {
     pub role: RoleId,
     /// `None` for a role that has no valid password, or may not log in on this node.
     pub verifier: Option<Verifier>,
+    /// Whether this is a depot, and the role [may not use one](is_kept_off_depots).
+    pub is_kept_off: bool,
 }
 
 /// Who keeps a fact.
@@ -113,7 +115,32 @@ struct Known {
 fn with_facts(rights: &Rights, facts: &[Fact]) -> Arc<Rights> {
     let mut all = rights.clone();
     facts.iter().for_each(|it| all.state(it.clone()));
+    for role in superseded_logins(&all) {
+        all.state(Fact {
+            subject: Subject::Role(role),
+            topic: Topic::Dropped,
+            value: Value::Restricted(true),
+        });
+    }
     Arc::new(all)
+}
+
+/// The logins from before the feature whose names the fleet has given to roles of its own. Each reads every table, and nobody
+/// chose that it should hide that role, so it counts as dropped. It stays so if that role is dropped in turn.
+fn superseded_logins(rights: &Rights) -> Vec<RoleId> {
+    let is_earlier = |role| {
+        role != ADMINISTRATOR
+            && rights.has(role, Attribute::Unbound)
+            && !rights.has(role, Attribute::Superuser)
+    };
+    let is_fleets_name = |name: &str| {
+        let stated = |role| rights.value(Subject::Role(role), &Topic::Name);
+        let mut taken = ids_for_role(name, true).map_while(stated);
+        taken.any(|it| matches!(it, Value::Text(Some(it)) if it == name))
+    };
+    let roles = rights.roles();
+    let roles = roles.filter(|(role, name)| is_earlier(*role) && is_fleets_name(name));
+    roles.map(|it| it.0).collect()
 }
 
 impl Known {
@@ -178,9 +205,10 @@ impl Logins {
         };
         let until = rights.limit(role, &Topic::ValidUntil);
         let is_valid = until.is_none_or(|it| timestamp_now() <= it);
+        let is_depot = is_fleets_role(role) && self.own_role()?.is_some_and(|it| it.is_depot());
         let verifier = if !is_valid || !rights.has(role, Attribute::Login) {
             None
-        } else if is_fleets_role(role) && !self.own_role()?.is_some_and(|it| it.is_depot()) {
+        } else if is_fleets_role(role) && !is_depot {
             secrets::published(&rights, role)
         } else {
             self.verifiers(&rights)(role)
@@ -189,6 +217,7 @@ impl Logins {
             name: name.to_owned(),
             role,
             verifier,
+            is_kept_off: is_depot && is_kept_off_depots(&rights, role),
         }))
     }
 

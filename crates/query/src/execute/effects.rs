@@ -734,7 +734,8 @@ impl Effects {
         while let Some(next) = self.queue.pop_front() {
             match next {
                 Queued::Action(orphans) => {
-                    host.within_action(Box::new(|| self.act_on(host, *orphans)))?;
+                    let table = orphans.constraint.table;
+                    host.within_action(table, Box::new(|| self.act_on(host, *orphans)))?;
                 }
                 Queued::Firing {
                     writer,

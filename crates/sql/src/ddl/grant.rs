@@ -575,7 +575,7 @@ impl Runner {
                 let name = rights.name(role).unwrap_or_default();
                 let warning = error!(
                     WARNING,
-                    "role \"{name}\" is from before the feature \"roles\", and keeps the rights that it had"
+                    "role \"{name}\" is from before the feature \"roles\", and may still read every table"
                 );
                 self.warn(warning.with_hint("Revoke pg_read_all_data from it to end that."));
             }

@@ -111,9 +111,6 @@ impl Runner {
             Some(_) if author.is_superuser => Ok(()),
             // If another depot is giving it to someone else, it ends up nobody's.
             Some(owner) if author.inherits(owner) => self.state(owned_by(object.oid, Some(owner))),
-            Some(_) if object.kind == Some(Kind::Function) && author.owns_everything() => {
-                self.state(owned_by(object.oid, None))
-            }
             Some(_) => Ok(()),
         }
     }

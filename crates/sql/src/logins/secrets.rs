@@ -16,7 +16,8 @@ use num_bigint::BigUint;
 use serde::{Deserialize, Serialize};
 use siding_store::{NodeId, NodeKey};
 use siding_tables::rights::{
-    Attribute, KeyId, Rights, RightsChange, RoleId, Value, is_fleets_role,
+    Attribute, KeyId, READ_ALL_DATA, Rights, RightsChange, RoleId, Value, WRITE_ALL_DATA,
+    is_fleets_role,
 };
 
 use super::Verifier;
@@ -59,6 +60,14 @@ pub fn may_log_in_on_tablets(rights: &Rights, role: RoleId) -> bool {
     rights.has(role, Attribute::OnTablets)
         && rights.has(role, Attribute::Login)
         && !can_become_superuser(rights, role)
+}
+
+/// Whether a role's password can be guessed at on any tablet, and would open every table on a depot.
+pub fn is_kept_off_depots(rights: &Rights, role: RoleId) -> bool {
+    let opens_all = |it: &RoleId| {
+        [READ_ALL_DATA, WRITE_ALL_DATA].contains(it) || rights.has(*it, Attribute::Superuser)
+    };
+    rights.has(role, Attribute::OnTablets) && rights.roles_of(role, false).iter().any(opens_all)
 }
 
 /// The published verifier of a role's present password.

@@ -15,7 +15,7 @@ pub struct Authority {
     pub rights: Arc<Rights>,
     pub role: RoleId,
     pub is_superuser: bool,
-    /// Whether it is a login from before the feature. It reads every row and calls every function.
+    /// Whether the feature has yet to be enabled, so that it reads every row and calls every function.
     pub is_unbound: bool,
     /// The roles whose privileges it has, with itself and `PUBLIC`.
     roles: BTreeSet<RoleId>,
@@ -42,7 +42,7 @@ impl Authority {
         }
         Self {
             is_superuser: rights.has(role, Attribute::Superuser),
-            is_unbound: rights.has(role, Attribute::Unbound),
+            is_unbound: !rights.is_enabled() && rights.has(role, Attribute::Unbound),
             granted: RefCell::default(),
             rights,
             role,
@@ -64,7 +64,7 @@ impl Authority {
         self.rights.version() << 32 | u64::from(self.is_superuser) << 31 | u64::from(self.role)
     }
 
-    /// Whether it may do what any owner may. A writer from before the feature could change every object.
+    /// Whether it may do what any owner may. Until the feature is enabled, a writer may change every object.
     pub fn owns_everything(&self) -> bool {
         self.is_superuser || self.is_unbound && self.inherits(WRITE_ALL_DATA)
     }
@@ -131,7 +131,7 @@ impl Authority {
             granted.privileges =
                 granted.privileges | Privileges::of(privileges) & kind.privileges();
         }
-        // A reader from before the feature could create nothing.
+        // Until then a reader may create nothing.
         if self.is_unbound {
             granted.privileges = granted.privileges - Temporary.into();
         }
@@ -149,7 +149,7 @@ impl Authority {
         let is_on = |topic| self.rights.is_restricted(Subject::Object(table), &topic);
         !self.is_superuser
             && is_on(Topic::RowSecurity)
-            && !(self.is_unbound || self.has(Attribute::BypassRowSecurity))
+            && !self.has(Attribute::BypassRowSecurity)
             && (!self.owns(table) || is_on(Topic::ForcedRowSecurity))
     }
 }

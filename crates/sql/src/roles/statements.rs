@@ -2,13 +2,13 @@
 
 use siding_syntax::ast::{self, RoleOptions};
 use siding_tables::rights::{
-    Attribute, BUILT_IN_ROLES, DATABASE_OWNER, Fact, Hold, READ_ALL_DATA, RoleId, Subject, Topic,
-    Value, is_fleets_role, is_own_role,
+    Attribute, BUILT_IN_ROLES, DATABASE_OWNER, Fact, Hold, READ_ALL_DATA, Rights, RoleId, Subject,
+    Topic, Value, is_fleets_role, is_own_role,
 };
 use siding_values::{Error, Result, Type, bail, error};
 
 use super::{is_member, needs_feature, undefined_role};
-use crate::logins::{Secret, Verifier, free_id};
+use crate::logins::{Secret, Verifier, free_id, is_kept_off_depots};
 use crate::runner::Runner;
 
 fn fact(role: RoleId, topic: Topic, value: Value) -> Fact {
@@ -318,7 +318,10 @@ impl Runner {
                 "role \"{member_name}\" is already a member of role \"{name}\""
             ));
         }
-        self.set_membership(member, group, new)
+        let before = self.rights();
+        self.set_membership(member, group, new)?;
+        self.tell_of_roles_kept_off_depots(&before);
+        Ok(())
     }
 
     fn revoke_role(
@@ -365,7 +368,22 @@ impl Runner {
             );
             return Err(error.with_hint("Drop it, and create it again on a full depot."));
         }
-        self.set_attribute(role, Attribute::OnTablets, is_allowed)
+        self.set_attribute(role, Attribute::OnTablets, is_allowed)?;
+        self.tell_of_roles_kept_off_depots(&rights);
+        Ok(())
+    }
+
+    /// Names those for which that was not so `before`.
+    fn tell_of_roles_kept_off_depots(&self, before: &Rights) {
+        let rights = self.rights();
+        for (role, name) in rights.roles() {
+            if is_kept_off_depots(&rights, role) && !is_kept_off_depots(before, role) {
+                self.notice(error!(
+                    SUCCESSFUL_COMPLETION,
+                    "role \"{name}\" now logs in only on tablets, since its password would open every table on a depot"
+                ));
+            }
+        }
     }
 
     /// Fails if `role` or one of its members is allowed on tablets.

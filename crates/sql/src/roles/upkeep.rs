@@ -44,8 +44,9 @@ pub fn start(engine: &Arc<Engine>) {
             return;
         };
         if are_new {
+            let rights = engine.logins.with_own(rights);
             engine.end_sessions(|role| rights.is_dropped(role));
-            warn_of_hidden_roles(&engine.logins.rights(), &mut seen.lock().hidden);
+            warn_of_hidden_roles(&rights, &mut seen.lock().hidden);
         }
         if has_work {
             complete_secrets(engine, Arc::clone(&seen));

@@ -271,8 +271,13 @@ impl Host for Runner {
         self.applies(firing)
     }
 
-    fn within_action(&self, act: Box<dyn FnOnce() -> Result<()> + '_>) -> Result<()> {
-        self.triggers.within_action(act)
+    fn within_action(&self, table: Oid, act: Box<dyn FnOnce() -> Result<()> + '_>) -> Result<()> {
+        let (rights, act) = (self.rights(), || self.triggers.within_action(act));
+        // Until roles are enabled, any writer may have put a trigger on a table that counts as a superuser's.
+        if !rights.is_enabled() {
+            return act();
+        }
+        self.as_owner(rights.owner(table), act)
     }
 
     fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>> {

@@ -120,7 +120,7 @@ impl Reader<'_> {
                     rolinherit: self.rights.has(role, Attribute::Inherit), rolcreaterole: has(Attribute::CreateRole),
                     rolcreatedb: has(Attribute::CreateDatabase), rolcanlogin: can_login,
                     rolreplication: has(Attribute::Replication),
-                    rolbypassrls: has(Attribute::BypassRowSecurity) || has(Attribute::Unbound),
+                    rolbypassrls: has(Attribute::BypassRowSecurity),
                     rolconnlimit: limit.filter(|it| *it != i64::MAX).unwrap_or(-1),
                     rolpassword: password, rolvaliduntil: until,
                 );
@@ -130,7 +130,7 @@ impl Reader<'_> {
                 row!(rows,
                     usename: role_name, usesysid: role, usecreatedb: has(Attribute::CreateDatabase),
                     usesuper: has(Attribute::Superuser), userepl: has(Attribute::Replication),
-                    usebypassrls: has(Attribute::BypassRowSecurity) || has(Attribute::Unbound),
+                    usebypassrls: has(Attribute::BypassRowSecurity),
                     passwd: password, valuntil: until, useconfig: settings,
                 );
             }

@@ -126,7 +126,7 @@ pub enum Attribute {
     BypassRowSecurity,
     /// `siding.allow_on_tablets`.
     OnTablets,
-    /// It is from before the feature, and keeps what it could do then.
+    /// It is from before the feature. Until that is enabled, no privilege binds it.
     Unbound,
 }
 
