@@ -117,6 +117,7 @@ impl Runner {
         transaction.set_replica(values.is_replica);
         let is_restoring = values.is_restoring();
         transaction.set_restoring(is_restoring);
+        transaction.set_dumping(values.default_modes.read_only && values.is_dumping());
         let runner = Self {
             session: Rc::clone(session),
             transaction,
@@ -198,6 +199,17 @@ impl Runner {
         }
     }
 
+    /// Whether the transaction has the settings and the modes of `pg_dump`'s.
+    pub fn is_pg_dump(&self) -> bool {
+        self.modes().read_only && self.values().is_dumping()
+    }
+
+    /// Before any statement. A restore asks for all rows too, and must not see what it hides again.
+    pub fn show_hidden_rows_to_dump(&self) {
+        let is_dump = self.values().wants_all_rows && self.is_pg_dump();
+        self.transaction.show_hidden_rows(is_dump);
+    }
+
     /// Before any statement: the stable functions that it calls must see all that earlier statements wrote.
     ///
     /// A stable function's own statements go on reading its caller's snapshot.
@@ -260,6 +272,7 @@ impl Runner {
             .interrupt()
             .set_lock_timeout(values.lock_timeout);
         self.values.replace(values);
+        self.transaction.set_dumping(self.is_pg_dump());
         if is_restoring {
             self.limit_restoring();
         }
@@ -331,6 +344,7 @@ impl Runner {
             self.transaction.set_isolation(new.isolation())?;
         }
         self.modes.set(new);
+        self.transaction.set_dumping(self.is_pg_dump());
         Ok(())
     }
 

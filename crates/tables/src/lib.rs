@@ -37,6 +37,7 @@ pub use conflicts::{
     RemovedQuery, RemovedRow, mass_deletes, parse_transaction_id,
 };
 pub use database::Database;
+pub use database::carrying::{AgeingStep, Holders, Judgement};
 pub use database::connection::Connection;
 pub use database::earlier_rows::AgeingRegion;
 pub use database::locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
@@ -47,7 +48,7 @@ pub use database::transaction::{
     SetColumns, Showing, Transaction, Undo, Using, unknown_transaction,
 };
 pub use errors::{from_coded, from_members, from_store};
-pub use interpreter::{Interpreter, Judge};
+pub use interpreter::{Interpreter, Judge, Origin};
 pub use interrupt::Interrupt;
 pub use ownership::casualties::Casualty;
 pub use read::last_write::LastWrite;

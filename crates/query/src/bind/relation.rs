@@ -50,6 +50,7 @@ impl Binder<'_> {
             }
             self.depend_on(relation.oid());
         }
+        self.note_relation(relation.oid());
         Ok(relation)
     }
 
@@ -145,7 +146,8 @@ impl Binder<'_> {
             schema: table.schema,
             name: table.name.clone(),
             query,
-            options: Vec::new(),
+            // The reader's conditions must see only the rows that a depot would have stored.
+            options: vec![("security_barrier".into(), "true".into())],
             is_partition: false,
         }))
     }
