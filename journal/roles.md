@@ -19,6 +19,7 @@ is wrapped for each depot's own key. A role that is allowed on tablets has its v
 A node's own role hides the fleet's of the same name. The other way round, a `CREATE USER` at the office would lock a tablet's application out.
 
 **Earlier logins stay unbound.** They read everything and pass policies until they are told otherwise. Enabling the feature must not stop an application on a tablet that nobody can reach.
+0.8.0 took that back as an unsafe default ([REST-4](bugs/rest-4-an-old-login-passed-every-policy.md)).
 
 **The verdict is reached when a statement is bound.** The binder collects what the statement needs (`query/src/needs.rs`), and one place judges it (`sql/src/roles/authority.rs`). A cached plan only compares a version
 of the rights, and its role. DDL is judged in `sql/src/ddl/authorize.rs`.

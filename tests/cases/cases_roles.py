@@ -147,14 +147,16 @@ def upgraded_fleet_keeps_its_logins_until_roles_are_enabled_and_after(f):
     f.settle()
     f.expect((state := depot.state(POLICY[1])) == "55000", f"refused: a first use gave {state}")
     depot.run(["SELECT siding.enable_feature('roles')"])
-    depot.run([*ANN, ON_TABLETS, *POLICY])
+    depot.run([*ANN, ON_TABLETS])
     f.settle()
     for node, user, write in [(depot, "app", None), (tablet, "app", None), (depot, "report", "42501"), (depot, "later", "42501")]:
         with log_in(node, user, user) as conn:
             f.expect(conn.execute("SELECT count(*) FROM jobs").fetchone() == (3,), f"kept: {user} reads less on {node.name}")
             expect_states(f, f"kept for {user}", conn, {"UPDATE jobs SET note = note WHERE id = 3": write})
+    depot.run(POLICY)
+    f.settle()
     with log_in(depot, "app", "app") as app, log_in(tablet, "ann", "ann") as ann, log_in(depot, "report", "report") as report:
-        expect_states(f, "kept", app, {"ALTER TABLE jobs ADD extra int": None})
+        expect_states(f, "no owner", app, {"ALTER TABLE jobs ADD extra int": "42501"})
         f.expect(ann.execute("SELECT id FROM jobs").fetchall() == [(1,)], "new: the policy does not bind a new role")
         depot.run(["REVOKE pg_read_all_data FROM report"])
         expect_states(f, "ended", report, {"TABLE jobs": "42501"})

@@ -95,16 +95,19 @@ def stored_literal_runs_no_code_as_whoever_looks_at_the_schema(f):
 
 @case("hole", "WARDEN-6")
 def enabling_roles_does_not_let_an_earlier_writer_become_a_superuser(f):
-    """It may replace any function, and so one that a superuser's SECURITY DEFINER function calls."""
+    """Until then it may replace any function, and so one that a superuser's SECURITY DEFINER function calls."""
     depot = f.add("depot", previous="0.6.0")
     depot.run([*WRITER, "CREATE FUNCTION helper() RETURNS text LANGUAGE sql AS 'SELECT 1::text'",
                "CREATE FUNCTION lent() RETURNS text SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN public.helper(); END'"])
     depot.upgrade()
-    depot.run(["SELECT siding.enable_feature('roles')"])
+    replace = "CREATE OR REPLACE FUNCTION helper() RETURNS text LANGUAGE plpgsql AS $$ BEGIN %s; END $$"
+    bodies = {"invite": "RETURN siding.create_invite()", "rise": "ALTER ROLE app SUPERUSER; RETURN 1"}
     with log_in(depot, "app", "app") as app:
-        for body in "RETURN siding.create_invite()", "ALTER ROLE app SUPERUSER; RETURN 1":
-            app.execute(f"CREATE OR REPLACE FUNCTION helper() RETURNS text LANGUAGE plpgsql AS 'BEGIN {body}; END'")
-            f.expect((state := attempt(app, "SELECT lent()")) == "42501", f"refused: {body} gave {state}")
+        app.execute(replace % " ".join(f"IF current_setting('my.wish') = '{wish}' THEN {body}; END IF;" for wish, body in bodies.items()).rstrip(";"))
+        depot.run(["SELECT siding.enable_feature('roles')"])
+        for wish, body in bodies.items():
+            f.expect((state := attempt(app, f"SET my.wish = {wish}", "SELECT lent()")) == "42501", f"refused: {body} gave {state}")
+            f.expect((state := attempt(app, replace % body)) == "42501", f"no owner: replacing it with {body} gave {state}")
 
 
 @case("promise", "WARDEN-7")

@@ -1,6 +1,5 @@
 """Rights that one depot takes away while another changes them."""
 
-
 from rig import case, expected_failure
 from steps_roles import JOBS, as_role, is_refused, users
 
@@ -66,6 +65,79 @@ def revoke_on_a_table_beats_a_concurrent_grant_on_its_column(f):
 @case("held")
 def revoke_outlasts_a_concurrent_change_of_the_owner_to_another_role(f):
     revoke_beside(f, "siding", "ALTER TABLE jobs OWNER TO bob")
+
+
+def apart(f, before, at_office, at_second, previous=None):
+    """Gives the two depots and a tablet, once they have met again. The tablet is of the previous release if `previous`."""
+    office = f.add("office")
+    office.run([*JOBS, "INSERT INTO jobs VALUES (1, 1, 'secret')", *users("ann", "bob"), "SELECT siding.allow_on_tablets('ann')", *before])
+    second, tablet = f.add("second", [office]), f.add("tablet", [office], (1,), previous=previous)
+    f.settle()
+    second.cut()
+    office.run(at_office)
+    second.run(at_second)
+    second.heal()
+    f.settle()
+    return office, second, tablet
+
+
+def expect_reads(f, nodes, reads, sql="SELECT count(*) FROM jobs"):
+    for node in nodes:
+        f.expect(is_refused(got := as_role(node, "ann", sql)) != reads, f"{'granted' if reads else 'revoked'}: on {node.name} the login gets {got}")
+
+
+@case("hole", "GRANT-16")
+def revoke_on_a_table_beats_a_concurrent_grant_on_a_new_column_until_it_is_granted_again(f):
+    nodes = apart(f, [], ["ALTER TABLE jobs ADD pay int", "GRANT SELECT (pay) ON jobs TO ann"], ["REVOKE SELECT ON jobs FROM ann"])
+    expect_reads(f, nodes, False)
+    nodes[0].run(["GRANT SELECT (pay) ON jobs TO ann"])
+    f.settle()
+    expect_reads(f, nodes, True)
+
+
+@case("hole", "WARD-1")
+def drop_owned_beats_a_concurrent_first_grant(f):
+    expect_reads(f, apart(f, [], ["DROP OWNED BY ann"], ["GRANT SELECT ON jobs TO ann"]), False)
+
+
+@case("hole", "WARD-2")
+def owner_that_is_stated_again_beats_a_concurrent_new_one(f):
+    expect_reads(f, apart(f, ["ALTER TABLE jobs OWNER TO bob"], ["ALTER TABLE jobs OWNER TO bob"], ["ALTER TABLE jobs OWNER TO ann"]), False)
+
+
+@case("held")
+def two_depots_that_run_one_migration_keep_what_it_grants(f):
+    migration = ["REVOKE ALL ON jobs FROM ann", "GRANT SELECT (id) ON jobs TO ann"]
+    nodes = apart(f, ["GRANT ALL ON jobs TO ann"], migration, migration)
+    expect_reads(f, nodes, True)
+    expect_reads(f, nodes, False, "SELECT note FROM jobs")
+
+
+@case("hole", "GRANT-3")
+def tablet_of_the_previous_release_reads_a_repeated_revoke_and_the_grants_beside_it(f):
+    """One commit has them all, and what the tablet cannot read of it."""
+    repeats = ["REVOKE SELECT ON jobs FROM ann; GRANT INSERT ON jobs TO ann"]
+    nodes = apart(f, ["REVOKE SELECT ON jobs FROM ann"], repeats, ["GRANT SELECT ON jobs TO ann"], previous=True)
+    expect_reads(f, nodes, False)
+    expect_reads(f, nodes, True, "INSERT INTO jobs SELECT 2, 1 WHERE false")
+
+
+@case("held")
+def depot_of_the_previous_release_grants_a_column_after_a_revoke_on_its_table(f):
+    office = f.add("office", previous=True)
+    office.run([*JOBS, *users("ann")])
+    second = f.add("second", [office])
+    second.run(["REVOKE ALL ON jobs FROM ann"])
+    f.settle()
+    office.run(["GRANT SELECT (id) ON jobs TO ann"])
+    f.settle()
+    expect_reads(f, [office, second], True)
+
+
+@expected_failure
+@case("hole", "WARD-3")
+def revoke_on_a_table_beats_a_concurrent_grant_on_its_column_on_a_tablet_of_the_previous_release(f):
+    expect_reads(f, apart(f, [], ["REVOKE SELECT ON jobs FROM ann"], ["GRANT SELECT (note) ON jobs TO ann"], previous=True), False)
 
 
 # A tablet's own login, after a grant has met the drop of its grantee.

@@ -2,7 +2,7 @@
 import base64
 import subprocess
 
-from rig import Profile, case, expected_failure, until
+from rig import Profile, case, until
 from steps_roles import JOBS, as_role, users
 from steps_security import log_in
 
@@ -45,7 +45,6 @@ def seed_of(f, *statements):
     f.expect(stored_key not in (f.dir / "seed").read_bytes(), "no logins: the seed has the verifier of a login that works on every depot")
 
 
-@expected_failure
 @case("hole", "GRANT-13")
 def seed_has_no_verifier_of_a_login_that_is_allowed_on_tablets(f):
     seed_of(f, "SELECT siding.allow_on_tablets('app')")
@@ -54,6 +53,19 @@ def seed_has_no_verifier_of_a_login_that_is_allowed_on_tablets(f):
 @case("held")
 def seed_has_no_verifier_of_a_login_that_is_not_allowed_on_tablets(f):
     seed_of(f)
+
+
+@case("held")
+def seeded_tablet_gets_the_verifier_that_its_seed_lacks(f):
+    seed_of(f, "SELECT siding.allow_on_tablets('app')")
+    tablet = f.add("tablet", f.nodes[:1], (3,), start=False)
+    subprocess.run([f.opts.bin, "restore", "--data", tablet.dir, f.dir / "seed"], check=True, capture_output=True)
+    tablet.enrol()
+    f.require(tablet.sync(), "set-up: no sync")
+    tablet.cut()
+    f.expect((got := as_role(tablet, "app", "TABLE jobs")) == [], f"logs in: it gave {got}")
+    f.expect(not (listed := tablet.rows("TABLE siding.conflicts")), f"no loss: the tablet lists {listed}")
+    f.own_opinion()
 
 
 # An urgent row and the policy that was made before it.

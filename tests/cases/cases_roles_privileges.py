@@ -2,7 +2,7 @@
 
 import psycopg
 
-from rig import case, expected_failure
+from rig import case
 from steps_client import url_of
 from steps_definitions import outcome
 from steps_photos import postgres
@@ -74,3 +74,55 @@ def upsert_skips_a_visible_row_that_its_where_and_the_update_policy_both_exclude
 @case("held")
 def upsert_skips_a_visible_row_that_only_its_where_excludes(f):
     upserts_as_postgresql(f, "true")
+
+
+def as_postgresql(f, steps):
+    with postgres() as (_, oracle), psycopg.connect(url_of(f.add("depot")), autocommit=True) as conn:
+        for sql in ["CREATE ROLE ann", "CREATE ROLE bob", "CREATE ROLE crew", "CREATE ROLE boss", "GRANT CREATE ON SCHEMA public TO PUBLIC", *steps]:
+            wanted, got = outcome(oracle, sql), outcome(conn, sql)
+            f.expect(got == wanted, f"as PostgreSQL: {sql[:80]} gives {got} and not {wanted}")
+
+
+BOB_READS = "SELECT has_table_privilege('bob', 'jobs', 'SELECT'), has_column_privilege('bob', 'jobs', 'note', 'SELECT')"
+
+
+@case("promise", "EXCUSE-10")
+def grant_stands_if_its_grantors_group_has_the_option(f):
+    as_postgresql(f, ["CREATE TABLE jobs (note text)", "GRANT SELECT ON jobs TO ann, crew WITH GRANT OPTION", "GRANT crew TO ann", "SET ROLE ann",
+                      "GRANT SELECT ON jobs TO bob", "RESET ROLE", "REVOKE SELECT ON jobs FROM ann", BOB_READS, "REVOKE crew FROM ann", BOB_READS,
+                      "GRANT SELECT ON jobs TO ann WITH GRANT OPTION", "REVOKE SELECT ON jobs FROM ann", "REVOKE SELECT ON jobs FROM ann CASCADE", BOB_READS])
+
+
+@case("promise", "EXCUSE-10")
+def grant_on_a_column_stands_when_the_option_on_its_table_goes(f):
+    as_postgresql(f, ["CREATE TABLE jobs (note text)", "GRANT SELECT ON jobs TO ann WITH GRANT OPTION", "SET ROLE ann", "GRANT SELECT (note) ON jobs TO bob",
+                      "RESET ROLE", "REVOKE SELECT ON jobs FROM ann CASCADE", BOB_READS, "ALTER TABLE jobs OWNER TO boss", BOB_READS, "DROP ROLE ann"])
+
+
+@case("promise", "EXCUSE-10")
+def new_column_needs_usage_on_its_type(f):
+    as_postgresql(f, ["CREATE TYPE grade AS ENUM ('a')", "REVOKE ALL ON TYPE grade FROM PUBLIC", "SET ROLE ann", "CREATE TABLE jobs (note text)",
+                      "ALTER TABLE jobs ADD one grade", "ALTER TABLE jobs ADD many grade[]", "ALTER TABLE jobs ADD other serial"])
+
+
+@case("promise", "EXCUSE-10")
+def cascade_fires_before_triggers_as_the_tables_owner(f):
+    note = "CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.notes VALUES (TG_WHEN, current_user); RETURN OLD; END'"
+    as_postgresql(f, ["SET ROLE boss", "CREATE TABLE jobs (id int PRIMARY KEY)", "CREATE TABLE steps (job int REFERENCES jobs ON DELETE CASCADE)",
+                      "CREATE TABLE notes (moment text, who text)", note, "CREATE TRIGGER early BEFORE DELETE ON steps FOR EACH ROW EXECUTE FUNCTION note()",
+                      "INSERT INTO jobs VALUES (1), (2)", "INSERT INTO steps VALUES (1), (2)", "GRANT SELECT, DELETE ON jobs TO ann",
+                      "SET ROLE ann", "DELETE FROM jobs WHERE id = 1", "SELECT current_user::text", "SET ROLE boss", "GRANT INSERT ON notes TO ann",
+                      "CREATE TRIGGER late AFTER DELETE ON steps FOR EACH ROW EXECUTE FUNCTION note()", "SET ROLE ann", "DELETE FROM jobs", "RESET ROLE",
+                      "SELECT * FROM notes ORDER BY 1, 2"])
+
+
+@case("promise", "LOOSE-5")
+def anybody_may_give_a_function_to_the_owner_that_it_has(f):
+    as_postgresql(f, ["SET ROLE boss", "CREATE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'", "CREATE TABLE jobs ()", "SET ROLE ann",
+                      "ALTER FUNCTION one OWNER TO boss", "ALTER FUNCTION one OWNER TO ann", "ALTER TABLE jobs OWNER TO boss",
+                      "SELECT proowner::regrole::text FROM pg_proc WHERE proname = 'one'"])
+
+
+@case("promise", "WARD-6")
+def only_a_superuser_alters_a_replication_role(f):
+    as_postgresql(f, ["ALTER ROLE ann CREATEROLE", "ALTER ROLE bob REPLICATION", "SET ROLE ann", "ALTER ROLE bob PASSWORD 'mine'", "ALTER ROLE crew PASSWORD 'mine'"])

@@ -138,6 +138,9 @@ impl Runner {
         if *options != only_password || role != self.authority().role {
             self.check_may_manage(role, "alter")?;
         }
+        if self.rights().has(role, Attribute::Replication) {
+            self.check_superuser("alter replication roles")?;
+        }
         if superusers_options(options).iter().any(Option::is_some) {
             self.check_superuser("change that attribute")?;
         }

@@ -1,0 +1,13 @@
+# EXCUSE-10: four differences from PostgreSQL's privileges
+
+**Found by** a model's review of the documented limits.
+
+**How it showed.** Grants fell with their grantor's option although its group had the option. Grants on columns fell with the option on the table. `ADD COLUMN` needed no `USAGE` on its type. A cascade's `BEFORE` triggers ran as the caller.
+
+**Cause.** A grant counted only if it went back to the owner by options. The other two were not written.
+
+**Fix.** Such grants are marked as [standing](../revocations.md#grants-that-outlast-their-grantors-option). `ADD COLUMN` checks the type, and a referential action runs as the owner of its table once roles are enabled.
+
+**Test.** `--case EXCUSE-10`.
+
+**Cost, and what is left.** `USAGE` on a type is still not checked in expressions.
