@@ -6,6 +6,6 @@
 
 **Cause.** [EXCUSE-10](excuse-10-privileges-differed-from-postgresqls.md), and PostgreSQL lets anybody give such an object to the owner that it has.
 
-**Fix.** Both are as in PostgreSQL, and the comparison has its first workload again.
+**Fix.** Both are as in PostgreSQL, and the comparison has its first workload again. A third, with long chains of options on one table, and further seeds showed two more differences, which are gone too: a member now grants as its nearest group that may, and `information_schema` counts the owner's members as able to grant.
 
 **Test.** `--case roles_differential` and `--case LOOSE-5`.

@@ -12,7 +12,7 @@ from steps_security import log_in
 ROLES = ["ann", "bob", "cid", "crew"]
 TABLES = ["parts", "shop.jobs"]
 SCHEMA = [
-    "CREATE ROLE ann", "CREATE ROLE bob", "CREATE ROLE cid NOINHERIT", "CREATE ROLE crew", "CREATE ROLE boss", "CREATE SCHEMA shop AUTHORIZATION boss",
+    "ALTER ROLE cid NOINHERIT", "CREATE SCHEMA shop AUTHORIZATION boss",
     "GRANT ALL ON SCHEMA public TO boss", "SET ROLE boss", "GRANT USAGE ON SCHEMA shop TO ann, bob",
     *(f"CREATE TABLE {table} (id int PRIMARY KEY, who text, n int)" for table in TABLES),
     *(f"INSERT INTO {table} SELECT i, (ARRAY['ann', 'bob', 'cid'])[i % 3 + 1], i % 4 FROM generate_series(1, 9) i" for table in TABLES),
@@ -123,15 +123,27 @@ def tried(conn, role, sql):
         return outcome(conn, role, sql)
 
 
+def difference(ours, theirs):
+    """For the message. Rows that both have are left out."""
+    if all(isinstance(it, tuple) and it[2] for it in (ours, theirs)) and ours[2] != theirs[2]:
+        ours, theirs = ([row for row in one[2] if row not in other[2]] for one, other in [(ours, theirs), (theirs, ours)])
+    return f"{ours} and not {theirs}"
+
+
 def compare(f, changes, start=()):
     rng = random.Random(f.opts.seed)
     depot, tablet = f.pair()
     with postgres() as (_, oracle), log_in(depot, "siding", fleet.PASSWORD) as office, log_in(tablet, "siding", fleet.PASSWORD) as field:
         def alike(run, conn, role, sql):
             theirs, ours = run(oracle, role, sql), run(conn, role, sql)
-            f.require(ours == theirs, f"as PostgreSQL: on the {'depot' if conn is office else 'tablet'}, {role} got {ours} and not {theirs} for {sql}, after {done[-25:]}")
+            f.require(ours == theirs, f"as PostgreSQL: on the {'depot' if conn is office else 'tablet'}, {role} got {difference(ours, theirs)} for {sql}, after {done[-25:]}")
             return ours
 
+        # Of two groups that could be the grantor, both take the one with the lower OID. Siding's do not follow the order of creation.
+        for role in [*ROLES, "boss"]:
+            office.execute(f"CREATE ROLE {role}")
+        for role, in office.execute(f"SELECT rolname FROM pg_roles WHERE rolname IN {OURS} ORDER BY oid").fetchall():
+            oracle.execute(f"CREATE ROLE {role}")
         done = []
         for sql in [*SCHEMA, *start]:
             for conn in (oracle, office):
@@ -163,3 +175,22 @@ def random_privileges_are_postgresqls(f):
 def random_policies_are_postgresqls(f):
     start = ["GRANT ALL ON parts, shop.jobs, few TO PUBLIC", "GRANT USAGE ON SCHEMA shop TO PUBLIC", "GRANT crew TO ann", "ALTER TABLE parts ENABLE ROW LEVEL SECURITY"]
     compare(f, [change_of_policies] * 4 + [change_of_rights], start)
+
+
+def change_of_options(rng):
+    """On one table, so that long chains of grants come about."""
+    role, other, privilege = rng.choice(ROLES), rng.choice(ROLES), rng.choice(["SELECT", "SELECT", "SELECT, UPDATE", "ALL", "SELECT (n)", "UPDATE (n, who)"])
+    maybe = lambda words: rng.choice(["", words])  # noqa: E731
+    return rng.choice([
+        *[f"GRANT {privilege} ON parts TO {role} WITH GRANT OPTION"] * 6,
+        *[f"GRANT {privilege} ON parts TO {role}, {other}"] * 2,
+        *[f"REVOKE {maybe('GRANT OPTION FOR')} {privilege} ON parts FROM {role} {maybe('CASCADE')}"] * 5,
+        f"GRANT {role} TO {other}",
+        f"REVOKE {role} FROM {other}",
+        rng.choice([f"ALTER TABLE parts OWNER TO {role}; ALTER TABLE parts OWNER TO boss", f"DROP OWNED BY {role}"]),
+    ])
+
+
+@case("held")
+def random_grant_options_are_postgresqls(f):
+    compare(f, [change_of_options])

@@ -365,7 +365,7 @@ impl Runner {
         let acls =
             [Place::Whole, place].map(|it| authority.rights.acl(Subject::Object(object), it, kind));
         let mut best = (authority.role, Privileges::NONE);
-        for role in [authority.role].into_iter().chain(authority.inherited()) {
+        for role in authority.inherited() {
             let own = acls.iter().flatten().filter(|it| it.grantee == role);
             let candidate = match role == authority.rights.owner(object) && authority.owns(object) {
                 true => (OWNER, wanted),

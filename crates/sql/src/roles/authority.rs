@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use siding_tables::Oid;
 use siding_tables::rights::{
-    ADMINISTRATOR, Attribute, Kind, NOBODY, OWNER, PUBLIC, Place, Privilege, Privileges,
-    READ_ALL_DATA, Rights, RoleId, Subject, Topic, WRITE_ALL_DATA,
+    ADMINISTRATOR, Attribute, DATABASE_OWNER, Kind, NOBODY, OWNER, PUBLIC, Place, Privilege,
+    Privileges, READ_ALL_DATA, Rights, RoleId, Subject, Topic, WRITE_ALL_DATA,
 };
 
 /// A role with all that it inherits.
@@ -74,8 +74,22 @@ impl Authority {
         self.roles.contains(&role)
     }
 
-    pub fn inherited(&self) -> impl Iterator<Item = RoleId> {
-        self.roles.iter().copied().filter(|it| *it != PUBLIC)
+    /// Itself and the roles whose privileges it has, the nearest first.
+    pub fn inherited(&self) -> Vec<RoleId> {
+        let (mut found, mut next) = (vec![self.role], 0);
+        while let Some(&member) = found.get(next) {
+            next += 1;
+            if !self.rights.has(member, Attribute::Inherit) {
+                continue;
+            }
+            for (group, _) in self.rights.memberships(member) {
+                if self.inherits(group) && !found.contains(&group) {
+                    found.push(group);
+                }
+            }
+        }
+        found.extend(self.inherits(DATABASE_OWNER).then_some(DATABASE_OWNER));
+        found
     }
 
     pub fn acts_as(&self, role: RoleId) -> bool {

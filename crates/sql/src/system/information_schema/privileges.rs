@@ -1,12 +1,14 @@
 //! The views of `information_schema` about roles and privileges. A role sees the grants that it has made or holds.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use siding_tables::rights::{
     AclItem, Hold, Kind, OWNER, PUBLIC, Place, Privilege, Privileges, RoleId, Subject,
 };
 
 use super::yes_or_no;
+use crate::roles::Authority;
 use crate::system::Reader;
 use crate::system::declaration::{Rows, row, set};
 use crate::system::relations::Listed;
@@ -116,10 +118,12 @@ impl Reader<'_> {
             PUBLIC => "PUBLIC".to_owned(),
             role => self.name_in_acl(role, owner),
         };
+        let holder = Authority::of_role(Arc::clone(&self.rights), item.grantee);
+        let owns = item.grantee == OWNER || holder.acts_as(self.rights.owner(relation.oid));
         self.start(rows, "table", relation.schema, relation.name);
         set!(rows,
             grantor: self.name_in_acl(item.grantor, owner), grantee: grantee, privilege_type: privilege.name(),
-            is_grantable: yes_or_no(item.grantee == OWNER || item.options.contains(privilege)),
+            is_grantable: yes_or_no(owns || item.options.contains(privilege)),
         );
     }
 }
