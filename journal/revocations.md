@@ -8,7 +8,7 @@ so the same privilege could come back under another topic (GRANT-16). In both, t
 
 ## The rule
 
-A full depot records each statement that can beat another, even if it changes nothing there. Only a `GRANT` of a privilege that is already so is left out, since migrations repeat those by the hundred.
+A full depot records each statement that can beat another, even if it changes nothing there. A repeated grant or setting is left out, since programs repeat those by the hundred.
 
 A `REVOKE` of a privilege is also recorded as such: grantee, privilege, place, and the cells that its depot had seen. Every cell names the latest cells of its subject, so any node can tell which were concurrent.
 A revocation limits a grant that it covers if it had not seen it, unless a statement on that grant's topic was made in knowledge of the revocation (`tables/src/schema/rights/revocations.rs`).

@@ -158,6 +158,18 @@ impl Runner {
         self.state(fact)
     }
 
+    /// The same for a fact that takes nothing away. It need not beat anything in a merge, so a program that repeats it does not
+    /// make the record grow.
+    pub fn give_again(&self, fact: Fact, is_so: bool) -> Result<()> {
+        if !is_so || !self.rights().has_settled(&fact) {
+            return self.state_again(fact, is_so);
+        }
+        if Layer::of(&fact) == Layer::Fleet && self.may_state_for_fleet() {
+            self.transaction.note_schema_attempt();
+        }
+        Ok(())
+    }
+
     pub fn may_state_for_fleet(&self) -> bool {
         self.rights().is_enabled() && self.transaction.require_full_depot().is_ok()
     }

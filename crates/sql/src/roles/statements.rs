@@ -19,6 +19,14 @@ fn fact(role: RoleId, topic: Topic, value: Value) -> Fact {
     }
 }
 
+fn member_of(member: RoleId, group: RoleId, hold: Hold) -> Fact {
+    fact(
+        member,
+        Topic::MemberOf(group),
+        Value::Held { hold, rank: 0 },
+    )
+}
+
 fn attributes(options: &RoleOptions) -> [(Attribute, Option<bool>); 7] {
     [
         (Attribute::Login, options.login),
@@ -65,14 +73,16 @@ impl Runner {
 
     fn set_attribute(&self, role: RoleId, attribute: Attribute, has: bool) -> Result<()> {
         let is_so = self.rights().has(role, attribute) == has;
-        let value = Value::Allowed(has);
-        self.state_again(fact(role, Topic::Attribute(attribute), value), is_so)
+        let fact = fact(role, Topic::Attribute(attribute), Value::Allowed(has));
+        match has {
+            true => self.give_again(fact, is_so),
+            false => self.state_again(fact, is_so),
+        }
     }
 
     fn set_membership(&self, member: RoleId, group: RoleId, hold: Hold) -> Result<()> {
         let is_so = self.membership(member, group) == hold;
-        let value = Value::Held { hold, rank: 0 };
-        self.state_again(fact(member, Topic::MemberOf(group), value), is_so)
+        self.state_again(member_of(member, group, hold), is_so)
     }
 
     fn membership(&self, member: RoleId, group: RoleId) -> Hold {
@@ -210,7 +220,7 @@ impl Runner {
         for (name, value) in settings {
             let setting = fact(role, Topic::Setting(name), Value::Text(value));
             let is_so = rights.value(setting.subject, &setting.topic) == Some(&setting.value);
-            self.state_again(setting, is_so)?;
+            self.give_again(setting, is_so)?;
         }
         Ok(())
     }
@@ -322,7 +332,7 @@ impl Runner {
             ));
         }
         let before = self.rights();
-        self.set_membership(member, group, new)?;
+        self.give_again(member_of(member, group, new), new == old)?;
         self.tell_of_roles_kept_off_depots(&before);
         Ok(())
     }

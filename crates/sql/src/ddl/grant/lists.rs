@@ -275,7 +275,7 @@ impl Runner {
                 if hold != stated.hold(privilege) || lists.revoked.iter().any(|it| names(&it.0)) {
                     self.state_again(fact, is_so)?;
                 } else if lists.granted.iter().any(names) {
-                    self.grant_again(fact, is_so)?;
+                    self.give_again(fact, is_so)?;
                 }
                 let stands = item.standing.contains(privilege);
                 if stands
@@ -284,17 +284,6 @@ impl Runner {
                     self.state_again(lists.fact(of_standing, Value::Allowed(stands)), !stands)?;
                 }
             }
-        }
-        Ok(())
-    }
-
-    /// A grant beats nothing in a merge, so a migration that repeats its grants need not make the record grow.
-    fn grant_again(&self, fact: Fact, is_so: bool) -> Result<()> {
-        if !is_so || !self.rights().has_settled(&fact) {
-            return self.state_again(fact, is_so);
-        }
-        if Layer::of(&fact) == Layer::Fleet && self.may_state_for_fleet() {
-            self.transaction.note_schema_attempt();
         }
         Ok(())
     }
