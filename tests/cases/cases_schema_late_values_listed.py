@@ -216,3 +216,36 @@ def overwriting_a_late_value_of_a_rewritten_column_ends_its_entry(f):
     depot.run(["UPDATE defects SET note = '4 rail cracked'"])
     entries = answer(depot, "SELECT row_data FROM siding.conflicts")
     f.expect(not entries, f"overwriting-ends-entry: {entries}")
+
+
+# A column that a late row has without writing it, and that a migration copies and drops.
+def replace_a_column_beside_a_late_row(f, columns, additions):
+    depot, tablet = f.pair(f"CREATE TABLE orders (id int PRIMARY KEY, qty int{columns})", "INSERT INTO orders VALUES (1, 3)")
+    replace = "ALTER TABLE orders ADD copy int; UPDATE orders SET copy = total; ALTER TABLE orders DROP total; ALTER TABLE orders RENAME copy TO total"
+    apart(f, depot, tablet, [*additions, replace], ["INSERT INTO orders VALUES (2, 3)"])
+    for node in f.nodes:
+        totals, entries = answer(node, "SELECT total FROM orders"), answer(node, "SELECT row_data->>'id' FROM siding.conflicts")
+        f.expect(totals == [("21",), ("21",)] or entries == [("2",)], f"as-if-before-or-listed: {node.name} has {totals}, and lists {entries}")
+
+
+@expected_failure
+@case("wrong", "CELL-6")
+def late_row_is_right_or_listed_after_a_generated_column_is_replaced(f):
+    replace_a_column_beside_a_late_row(f, ", total int GENERATED ALWAYS AS (qty * 7) STORED", [])
+
+
+@expected_failure
+@case("wrong", "CELL-6")
+def late_row_is_right_or_listed_after_a_column_with_a_default_is_added_and_replaced(f):
+    replace_a_column_beside_a_late_row(f, "", ["ALTER TABLE orders ADD total int DEFAULT 21"])
+
+
+@case("held")
+def late_row_is_listed_after_a_stored_column_is_replaced(f):
+    replace_a_column_beside_a_late_row(f, ", total int DEFAULT 21", [])
+
+
+@expected_failure
+@case("loss", "CLASH-15")
+def drop_keeps_a_tablets_value_whose_table_was_made_local(f):
+    drop_a_tablets_text_that_the_depot_wrote_again(f, [], ["SELECT siding.set_replication('verdicts', 'local')"])

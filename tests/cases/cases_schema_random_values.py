@@ -70,7 +70,7 @@ class Twins:
             *[f"ALTER TABLE $T ADD {new} {to}; UPDATE $T SET {new} = {column}::{to}; ALTER TABLE $T DROP {column}; ALTER TABLE $T RENAME {new} TO {column}"] * 3])
 
     def migrate(self, count, has_late_write=False):
-        """An `UPDATE` that fills a column does not reach late rows. So it copies no column that such a row has without writing it."""
+        """An `UPDATE` that fills a column does not reach late rows. So it copies no column that such a row has without writing it (CELL-6)."""
         has_unwritten = bool(self.columns("attgenerated <> ''"))
         for _ in range(40):
             sql = self.migration()
