@@ -140,11 +140,15 @@ class Checker:
 
     def deliveries(self, snapshot, receipts, where):
         """Depots tell each other ages, and the clock jumps by whole days meanwhile. So commits are compared by the time of day, which starts at noon,
-        and the day may be out by the jumps that the record has since that time. A node sees a jump up to a second late."""
+        and the day may be out by some of the jumps that the record has since that time. A node's clock is cached in whole seconds, so it sees a jump
+        up to two late, and a busy machine adds to that."""
         for name, date in snapshot.get("delivered", ()):
             jumps = [(it["from"] % DAY - date % DAY, it["days"]) for it in self.of["jump"] if it["from"] % DAY <= snapshot["date"] % DAY]
             day = self.run["date"] // DAY + sum(days for after, days in jumps if after < 0)
-            if abs(date // DAY - day) > sum(days for after, days in jumps if after > -2):
+            errors = {0}
+            for days in (days for after, days in jumps if after > -4):
+                errors = {it + sign * days for it in errors for sign in (-1, 0, 1)}
+            if date // DAY - day not in errors:
                 self.broke("D117", (snapshot["node"], name, "day"), f"{where} says that {name} is at day {date // DAY:.0f}, and not {day:.0f}")
         through = {name: date % DAY for name, date in snapshot.get("delivered", ())}
         due = [t for t in self.txns.values() if t["outcome"] == "yes" and t["date"] % DAY < through.get(t["node"], 0) and t["id"] not in self.undone]
