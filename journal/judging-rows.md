@@ -33,6 +33,17 @@ Carrying reads no clock any more. It used to, so that no write could slip in bet
 - It also carried every row of a table with no rule out of a region whose id reads as a week. The new part of `siding.check()` found that in the case of [AGE-1](bugs/age-1-retiring-deletes-a-scope-that-reads-as-a-week.md).
 - A trial had once left three wrong rows on the head office in the seeded run. That run changed its model before `COMMIT`, which can be refused. It now does so afterwards, and compares the confirmed transactions too.
 
+## What it costs
+
+One run on four busy cores, with an incremental build, had a week of 100,000 visits and 900,000 readings, of which 1% were open work (`a_week_of_a_million_rows_is_judged_beside_commits_and_syncs`).
+
+| | The head office's CPU | The slowest commit meanwhile | Its slowest arrival on a tablet |
+| --- | --- | --- | --- |
+| The closing, with the carry | 10.7 s | 0.01 s | 0.05 s |
+| The cut-off, with the sweep | 11.3 s | 0.02 s | 0.07 s |
+
+A pass judges one region after another on one thread. So at 22 s for a million rows, a head office can judge about 27 billion rows a week, and a region's step waits for those before it.
+
 ## Tests
 
 `--case ageing`. `tests/cases/months.py` is the seeded run, whose model knows of each row whether it must be on each node.

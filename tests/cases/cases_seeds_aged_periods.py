@@ -1,6 +1,6 @@
 """A new tablet gets no aged rows, also if it starts from a seed."""
 
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_ageing import ROWS, RULES, SCHEMA, Calendar, having, work
 from steps_sync import comes_to, siding
 
@@ -23,7 +23,6 @@ def join_weeks_after_a_seed(f, uses_seed):
     comes_to(f, "identical", new, ROWS, having(), 20)
 
 
-@expected_failure
 @case("wrong", "YARD-10")
 def seeded_tablet_downloads_and_shows_rows_that_aged_before_it_joined(f):
     join_weeks_after_a_seed(f, uses_seed=True)

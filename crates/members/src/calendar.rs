@@ -217,6 +217,12 @@ impl Progress {
     }
 }
 
+pub(crate) struct Tablet {
+    pub node: NodeId,
+    /// The week in which it joined. `None` if it runs 0.7.0, which would wait for ever for the earlier periods that it has.
+    pub joined: Option<Week>,
+}
+
 /// What a member's regions come to, with their periods.
 pub(crate) struct Holdings {
     pub due: ScopeSet,
@@ -331,7 +337,7 @@ impl Roster {
         &self,
         calendar: Option<&Calendar>,
         regions: &ScopeSet,
-        tablet: Option<NodeId>,
+        tablet: Option<Tablet>,
     ) -> Result<Holdings> {
         let Some(calendar) = calendar else {
             let (due, readable) = (regions.clone(), regions.clone());
@@ -352,13 +358,18 @@ impl Roster {
         let mut heard = BTreeMap::new();
         let first_readable = |region| {
             let progress = self.progress(calendar, region)?;
-            heard.insert(region, progress.heard);
-            let is_overdue = progress.overdue.contains(&tablet);
-            Ok(if is_overdue {
+            let first = if progress.overdue.contains(&tablet.node) {
                 progress.cut_off.plus(1)
+            } else if let Some(joined) = tablet.joined
+                && progress.heard.until(tablet.node).is_none()
+            {
+                // No cut-off may have met it yet. A seed gives it the periods that were to come then, which may have come and gone.
+                progress.cut_off.min(joined).plus(1)
             } else {
                 Week(0)
-            })
+            };
+            heard.insert(region, progress.heard);
+            Ok(first)
         };
         let mut readable = calendar.expand(regions, first_readable)?;
         // They are nearly empty, and it must learn which of its edits have come too late.

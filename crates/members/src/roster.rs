@@ -9,12 +9,12 @@ use parking_lot::Mutex;
 use siding_crdt::Level;
 use siding_store::{
     ColumnId, Dependency, Document, NodeId, NodeRole, RowKey, ScopeId, ScopeSet, Seq, Snapshot,
-    decode_given_up,
+    Week, decode_given_up,
 };
 
 use crate::admission::Enrolment;
 use crate::bookings::usable_slot;
-use crate::calendar::{CALENDAR, Heard, with_all_periods};
+use crate::calendar::{CALENDAR, Heard, Tablet, with_all_periods};
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
 use crate::depot::{Depot, DepotState, StatedPolicy};
 use crate::lapse::{Relinquishment, Standing};
@@ -447,7 +447,14 @@ impl Roster {
             false => regions.clone(),
         };
         let calendar = self.calendar()?;
-        let tablet = depot.is_none().then_some(certificate.claim.node);
+        let joined_at = history.joined_at(invite);
+        let joined_at = joined_at.unwrap_or(offer.issued_at.saturating_mul(1_000_000));
+        let tablet = depot.is_none().then(|| Tablet {
+            node: certificate.claim.node,
+            // A newcomer's level is not known yet, and 0.6.0 has no periods.
+            joined: (history.level != Level::SECOND)
+                .then(|| Week::of((joined_at / 1_000_000) as i64)),
+        });
         let holdings = self.holdings(calendar.as_ref(), &regions, tablet)?;
         let lasting = with_all_periods(calendar.as_ref(), lasting)?;
         Ok(Some(Member {
@@ -456,9 +463,7 @@ impl Roster {
             slot: usable_slot(offer.slot, &record.document),
             seat: certificate.seat(),
             inviter: offer.issuer,
-            joined_at: history
-                .joined_at(invite)
-                .unwrap_or(offer.issued_at.saturating_mul(1_000_000)),
+            joined_at,
             placeable: has_placed.then(|| lasting.clone()),
             holdings: holdings.due,
             readable: holdings.readable,
