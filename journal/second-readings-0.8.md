@@ -9,9 +9,9 @@ It covers de6f7cdb to a3540550, and 5ba6daa4. Added tests and removed marks of e
 | --- | --- | --- |
 | `sector_of_an_older_segment` (STRATA-3) | It compares two segments without their checksums, which now differ between any two files. | **Weaker.** It no longer skips a group whose checksum is in the sector before. It passed in two of two runs on 0.7.0, which has the bug. With the group inside one sector it failed there. |
 | `wipe_is_cut_short` (SHUNT-17) | It puts the files back beside a whole marker, because a kill raced with the marker's write. | **Weaker.** The empty marker of 0.7.0 has no test, and today's program keeps that node's files. |
-| `Run.week` of the seeded ageing run | A mate that is not in sync after 60 s is excused if it waits for word of moved rows (REST-10). Its neighbour then calls, and both must sync. | **Weaker.** The message also fits a move between regions. REST-10 has an expected failure. |
+| `Run.week` of the seeded ageing run | A mate that is not in sync after 60 s is excused if it waits for word of moved rows (REST-10). Its neighbour then calls, and both must sync. | **Weaker.** The message also fitted a move between regions, so only a wait for rows that have moved within the mate's own region is excused now. REST-10 has an expected failure, which shows that very message. |
 | `Run.act` of the same | The model changes only once `COMMIT` has answered. | Stricter. It compares the confirmed commits with those kept, and a vanished row excuses only three errors. |
-| The simulation's ledger | A change of period has the version after the location that it replaces (RECORD-2). A version that two transactions share proves neither. | As strict on the version. **Weaker** on a shared one, which may show although neither transaction is whole. |
+| The simulation's ledger | A change of period has the version after the location that it replaces (RECORD-2). A version that two transactions share proves neither. | As strict on the version. **Weaker** on a shared one, which could show although neither transaction was whole. `find_torn` and `find_half` now require that one of them is. |
 | `Simulation::salvaging` | It has no compaction, so that seeds replay. | **Weaker.** Its pinned seeds take other paths, so they are not known to fail without their fixes. |
 | `an_update_that_a_salvage_has_announced_again_...` | Its set-up asks for a deleted row and not a collected one, since the fix keeps the tombstone. | As strict. The tombstone must go in the end. |
 | `lost_move_takes_two_tablets_updates_and_children` | It waits for the release's merge, since its earlier wait was true at once. | Stricter. |

@@ -7,6 +7,6 @@
 
 **Cause** (read). `retire_period` calls `skip_gate` (`tables/src/database/retiring.rs`), which is meant "for the node's own housekeeping, never for a client's write".
 
-**Open.** No row is lost, since the archive has them.
+**Fix.** Each period's deletes pass the gate, with the time-out of any other commit. `siding.set_depot_retention` and `siding.set_copies` still wait for no peer.
 
 **Test.** `strict_depot_refuses_to_retire_rows_without_its_peers`.

@@ -32,18 +32,24 @@ impl Ledger {
         let version_in = |row: &Document, write: &Write| Some(row.cell(write.column)?.version);
         let is_shown = |write: &&Write| {
             let row = rows.get(&write.key);
-            !write.is_shared && row.is_some_and(|row| version_in(row, write) == Some(write.version))
+            row.is_some_and(|row| version_in(row, write) == Some(write.version))
         };
         let is_missing = |write: &&Write| {
             let row = rows.get(&write.key);
             let is_delete = write.column == ColumnId::DELETED;
             row.is_some_and(|row| is_delete || version_in(row, write) < Some(write.version))
         };
+        let mut in_part = Vec::new();
         for (version, (number, writes)) in &self.transactions {
             if self.excused.contains(number) {
                 continue;
             }
-            let shown = writes.iter().find(is_shown);
+            let (shared, own): (Vec<&Write>, Vec<_>) =
+                writes.iter().filter(is_shown).partition(|it| it.is_shared);
+            if !shared.is_empty() && writes.iter().any(|it| is_missing(&it)) {
+                in_part.extend(shared.iter().map(|it| (*number, **it)));
+            }
+            let shown = own.first().copied();
             if (shown.is_some() || self.authored.contains(&(store.node(), *version)))
                 && let Some(missing) = writes.iter().find(is_missing)
             {
@@ -53,6 +59,6 @@ impl Ledger {
                 ));
             }
         }
-        None
+        self.find_without_a_whole_writer(&in_part)
     }
 }
