@@ -9,8 +9,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use siding_store::{
-    BlobRef, Blobs, CellValue, ColumnId, Document, PackedRow, Record, RowId, RowKey, StoredRow,
-    TableId,
+    BlobRef, Blobs, Cell, CellValue, ColumnId, Document, PackedRow, Record, RowId, RowKey,
+    StoredRow, TableId,
 };
 use siding_values::cell::Shortcut;
 use siding_values::{
@@ -57,6 +57,8 @@ pub(crate) struct Layout {
     pub needs_cell: Vec<bool>,
     /// One for each of the table's indexes.
     pub indexes: Vec<IndexLayout>,
+    /// The places of those that have expressions, and so can fail for a row.
+    pub computed_indexes: Vec<usize>,
     pub checks: Vec<RowCheck>,
     /// Read it through [`Table::blobs`].
     pub blobs: Option<Arc<Blobs>>,
@@ -139,6 +141,9 @@ impl Layout {
             indexes: indexes
                 .iter()
                 .map(|index| IndexLayout::new(index, columns))
+                .collect(),
+            computed_indexes: (0..indexes.len())
+                .filter(|it| indexes[*it].expressions().next().is_some())
                 .collect(),
             checks,
             blobs,
@@ -439,6 +444,13 @@ impl Column {
             && history.may_lose_part(time, named)
             && (BlobRef::decode(bytes).is_some()
                 || history.loses_part(time, named, sums::without_seen(written), &self.data_type))
+    }
+
+    /// Whether a cell has been through abandoned conversions, which can have lost a part of its value by their casts and in no other way.
+    pub(crate) fn is_under_overruled_cast(&self, cell: &Cell) -> bool {
+        let (history, (named, _)) = (&self.storage.history, cell::split_conversion(&cell.value));
+        let rounding = history.rounding_among(named, |id| history.has_abandoned(id));
+        !cell.erased && rounding.is_some()
     }
 
     /// Whether a cell was written under a rival type of the column, and has lost something by the cast to the one that won.
@@ -837,6 +849,8 @@ pub(crate) struct LazyRow<'a> {
     pub failure: Option<Error>,
     /// The columns of such values.
     pub unreadable: Vec<Oid>,
+    /// A bit for each of the table's first indexes, which is set once it is known not to fail for the row.
+    sound_indexes: u64,
 }
 
 impl Drop for LazyRow<'_> {
@@ -873,7 +887,25 @@ impl<'a> LazyRow<'a> {
             has_large_value: false,
             failure: None,
             unreadable: Vec::new(),
+            sound_indexes: 0,
         }
+    }
+
+    /// Saves [`Self::fails_in_index`] the work, if the index at `place` is known to be sound for the row.
+    #[inline]
+    pub fn note_index(&mut self, place: usize, is_sound: bool) {
+        self.sound_indexes |= u64::from(is_sound).unbounded_shl(place as u32);
+    }
+
+    /// Whether an expression of the index at `place` cannot be evaluated for the row.
+    pub fn fails_in_index(&mut self, place: usize) -> bool {
+        let (table, is_sound) = (
+            self.table,
+            self.sound_indexes.unbounded_shr(place as u32) & 1 == 1,
+        );
+        !is_sound
+            && (table.indexes[place].failure(self.with(&table.layout.indexes[place].inputs)))
+                .is_some()
     }
 
     /// The value of one of the row's cells, or `None` if it does not fit. It never waits for a peer.
