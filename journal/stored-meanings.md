@@ -19,7 +19,14 @@ The check is in `sql/src/ddl/meanings.rs`, for all kinds of text. It replaces `k
 The catalog follows a rename by wrapping a table in `(SELECT new AS old FROM t)`, and by turning `ORDER BY old` into `ORDER BY t.new`. So such a subquery leaves no trace, and a name
 of a result counts as its column. A `*` may gain a view's new columns, except where rows are compared. Built-in functions all count as one, since a change of type chooses others.
 
-Only texts that have one of the statement's names as a word are bound, so a migration does not pay for unrelated views.
+Only texts that have one of the statement's names as a word are bound. At first a column's name counted too, so adding `id` to an unrelated table bound 700 views and bodies, and took 65 times
+as long as in 0.7.0. Now it counts only if a function, a column, a type or a partition gives that table's rows. With 350 views and 350 bodies over one table, in one run of 20 statements on a busy machine,
+and with a less optimised build than 0.7.0's:
+
+| Adding or dropping a column of | 0.7.0 | Now |
+| --- | --- | --- |
+| another table | 8.5 ms | 9.9 ms |
+| the table that all 700 read | 7.3 ms | 32 ms |
 
 **A failed attempt.** The first version refused `DROP FUNCTION` after it had waited for a session that replaced the view which called the function: the two bindings had another's
 change between them. If the committed schema has moved, and a text differs or is new, the statement is now undone and run again.
@@ -49,4 +56,7 @@ statement. So a failed label or restrictive policy first commits a stand-in that
 
 `cases_dumps_random.py` has two. One draws views, routines, policies and migrations from a small pool of names, and compares a node with PostgreSQL 15 after each statement, and then both
 restores of its dump. In half of its schemas no rename or new column may be refused. The other draws migrations of rules and offline collisions, and compares the tablets of the
-restored fleet with the first fleet's. Both fail on 0.7.0. The first found BOUND-1 and BOUND-3.
+restored fleet with the first fleet's. Both fail on 0.7.0. The first found BOUND-1, BOUND-3 and BOUND-11.
+
+To see whether the check refuses too much, one run of 30 schemas tried each statement on 0.7.0 as well. Of 16 statements that only this release refused, 14 gave wrong answers or errors there. In the other two
+a body's name had come to mean its parameter, which the rows happened not to show.

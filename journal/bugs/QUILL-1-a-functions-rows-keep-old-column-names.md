@@ -6,6 +6,8 @@
 
 **Cause.** `RowFunctions` (`sql/src/ddl/full_names.rs`) stores a list of column aliases for every such function, and aliases name the fields of its whole row too. The check of meanings does not compare those names.
 
-**Open.**
+**Fix.** A text that uses a whole row gets no such list. If it also names the renamed column, the check of meanings refuses the rename.
+
+**What is left.** Such a text follows no rename from the other side of a fork. It fails, and is listed.
 
 **Tests.** `--case QUILL-1`.

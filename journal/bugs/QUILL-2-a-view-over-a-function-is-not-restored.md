@@ -6,6 +6,6 @@
 
 **Cause.** The stored aliases of QUILL-1 keep the old name. The dump leaves the later column under its own name, which is now the same.
 
-**Open.**
+**Fix.** The dump gives a later column an alias also if another column's alias has its name. The seeded run found the same at its seed 15.
 
 **Tests.** `--case QUILL-2`.

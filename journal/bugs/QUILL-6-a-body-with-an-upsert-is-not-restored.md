@@ -6,6 +6,6 @@
 
 **Cause.** The dump has the procedure before the primary key, and the body is checked against the keys when it is created. PostgreSQL looks for the key only when it plans the statement (not checked in its source).
 
-**Open.**
+**Fix.** The binder keeps that error for the run. So, as in PostgreSQL, such a statement can be prepared and stored.
 
 **Tests.** `--case QUILL-6`.

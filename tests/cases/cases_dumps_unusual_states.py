@@ -51,6 +51,17 @@ def second_dump_does_not_give_the_superuser_a_definer_whose_owner_the_first_rest
     f.expect(is_refused(got := as_role(second, "clerk", "SELECT left(invite(), 4)")), f"no invite: {got}")
 
 
+@case("wrong", "BOUND-11")
+def view_that_names_columns_with_their_schemas_follows_a_rename_and_is_restored(f):
+    depot = f.add("depot")
+    depot.run(["CREATE SCHEMA auth", "CREATE TABLE auth.users AS SELECT 1 id, 'ann' AS login", "CREATE TABLE public.users AS SELECT 1 id, 'hers' AS phone",
+               "CREATE VIEW phones AS SELECT phone FROM public.users WHERE EXISTS (SELECT * FROM auth.users WHERE auth.users.id = public.users.id AND login = 'ann')",
+               "ALTER TABLE auth.users RENAME login TO name", "ALTER TABLE auth.users ADD phone text"])
+    new, complaint = restored(f, depot)
+    got = [answer(node, "TABLE phones") for node in (depot, new)]
+    f.expect(got == [[("hers",)]] * 2 and not complaint, f"same: {got} {complaint}")
+
+
 @case("wrong", "BOUND-8")
 def dumped_body_with_parameters_goes_on_calling_the_same_overload(f):
     depot = f.add("depot")
@@ -61,7 +72,7 @@ def dumped_body_with_parameters_goes_on_calling_the_same_overload(f):
     f.expect(got == [[("numeric",)]] * 2 and not complaint, f"same: {got} {complaint}")
 
 
-@case("loss", "BOUND-11")
+@case("loss", "QUILL-6")
 def dump_restores_a_body_with_an_upsert(f):
     """A dump has the routine before the key that its ON CONFLICT needs."""
     depot = f.add("depot")
