@@ -1,5 +1,5 @@
 """A dump restores a routine whose BEGIN ATOMIC body needs a table's key."""
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_dumps import restored
 
 
@@ -11,7 +11,6 @@ def restores(f, clause):
     f.expect(got == [("1",)] and not complaint, f"restores: {got} {complaint}")
 
 
-@expected_failure
 @case("loss", "QUILL-6")
 def body_that_names_the_columns_of_a_conflict_is_restored(f):
     restores(f, "ON CONFLICT (id) DO NOTHING")

@@ -1,5 +1,5 @@
 """A view that reads a table's rows through a function in FROM follows a rename of one of the table's columns."""
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_dumps import restored
 
 JOBS = ["CREATE TABLE jobs (id int, cost int)", "INSERT INTO jobs VALUES (1, 10)",
@@ -14,7 +14,6 @@ def reads_whole_rows(f, source):
     f.expect(got == [("10", None)], f"keys: under the new name and the old one, the view has {got}")
 
 
-@expected_failure
 @case("wrong", "QUILL-1")
 def whole_rows_of_a_function_have_the_new_name_of_a_column(f):
     reads_whole_rows(f, "open_jobs()")
@@ -33,7 +32,6 @@ def restores(f, new_column):
     f.expect(got == [[("1", "10")]] * 2 and not complaint, f"restores: {got} {complaint}")
 
 
-@expected_failure
 @case("loss", "QUILL-2")
 def view_over_a_function_is_restored_after_a_new_column_has_taken_an_old_name(f):
     restores(f, "cost")

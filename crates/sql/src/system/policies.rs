@@ -112,6 +112,7 @@ impl Reader<'_> {
         let PolicyCondition { query, inputs } = condition;
         let mut parameters = parameters_of_policy(&self.catalog, table, inputs);
         parameters.used = Some(query.depends_on.clone());
+        self.runner.label_sources(statement, &parameters);
         if let Ok(meaning) = Meaning::of_part(self.runner, statement, &parameters) {
             write_in_full(statement, &meaning, |path, full| {
                 let is_taken =

@@ -39,6 +39,11 @@ fn rewritten_query(
     let Ok(Statement::Data(mut statement)) = parse_statement(&view.sql) else {
         return None;
     };
+    let parameters = Parameters {
+        used: Some(view.depends_on.clone()),
+        ..Parameters::default()
+    };
+    runner.label_sources(&mut statement, &parameters);
     rewrite(reader, &view.depends_on, &mut statement);
     let relation = reader.relation(oid)?;
     let as_plain_view = View {
@@ -111,6 +116,7 @@ impl Reader<'_> {
         );
         let parameters = self.runner.body_parameters(name, routine);
         for statement in &mut statements {
+            self.runner.label_sources(statement, &parameters);
             self.pass_later_columns_of_targets(statement, name, routine);
             qualify_with(self, &parameters, statement);
         }
@@ -376,9 +382,13 @@ impl<'a> Qualifier<'a> {
         );
 
         let mut is_any_hidden = false;
+        // An alias may have the name that a later column has taken since.
+        let taken = columns.clone();
         for (column, own_name) in columns.iter_mut().zip(&own).filter(|(it, _)| it.is_empty()) {
             let loose_names = self.foreseen.get(self.current);
-            if loose_names.is_some_and(|it| it.may_mean(&name, own_name)) {
+            if taken.contains(own_name)
+                || loose_names.is_some_and(|it| it.may_mean(&name, own_name))
+            {
                 *column = self.unused_name(&own);
                 is_any_hidden = true;
             } else {
