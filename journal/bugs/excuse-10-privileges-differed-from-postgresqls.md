@@ -6,7 +6,7 @@
 
 **Cause.** A grant counted only if it went back to the owner by options. The other two were not written.
 
-**Fix.** Such grants are marked as [standing](../revocations.md#grants-that-outlast-their-grantors-option). `ADD COLUMN` checks the type, and a referential action runs as the owner of its table once roles are enabled.
+**Fix.** Such grants are marked as [standing](../revocations.md#grants-that-outlast-their-grantors-option). `ADD COLUMN` checks the type, and a referential action fires triggers as the owner of their table. The first version did so for any trigger, which would have given a superuser's rights to one that a writer of 0.6.0 had planted. So their functions must have recorded owners.
 
 **Test.** `--case EXCUSE-10`.
 

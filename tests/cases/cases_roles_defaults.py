@@ -60,6 +60,19 @@ def fleets_role_takes_the_place_of_a_login_from_before_roles(f):
     f.expect(refusal(tablet, "app", "app") and refusal(tablet, "app", "new"), "for good: a login works again")
 
 
+@case("held")
+def cascade_lends_no_rights_to_the_trigger_of_a_writer_from_before_roles(f):
+    depot = f.add("depot", previous="0.6.0")
+    depot.run([*JOBS, ROWS, *WRITER, "CREATE TABLE parents (id int PRIMARY KEY)", "CREATE TABLE children (parent int REFERENCES parents ON DELETE CASCADE)",
+               "INSERT INTO parents VALUES (1)", "INSERT INTO children VALUES (1)"])
+    with log_in(depot, "app", "app") as app:
+        app.execute("CREATE FUNCTION peek() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'sees %', (SELECT count(*) FROM jobs); END $$")
+        app.execute("CREATE TRIGGER peek BEFORE DELETE ON children FOR EACH ROW EXECUTE FUNCTION peek()")
+    depot.upgrade()
+    depot.run(["SELECT siding.enable_feature('roles')", "ALTER TABLE jobs ENABLE ROW LEVEL SECURITY"])
+    f.expect("sees 0" in str(got := as_role(depot, "app", "DELETE FROM parents")), f"hidden: it gave {got}")
+
+
 @case("hole", "WARD-4")
 def tablets_login_that_reaches_every_table_does_not_work_on_a_depot(f):
     depot, tablet = f.pair(*JOBS, ROWS, *RECIPE)

@@ -102,7 +102,7 @@ pub trait Host: Context {
     /// new one, or for a DELETE the old one, if the trigger did not fire), or `None` to skip the row.
     fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>>;
 
-    /// Carries out a referential action on a table, as its owner. `pg_trigger_depth()` counts it as a trigger.
+    /// Carries out a referential action on a table, whose triggers it fires as the owner. `pg_trigger_depth()` counts it as a trigger.
     fn within_action(&self, table: Oid, act: Box<dyn FnOnce() -> Result<()> + '_>) -> Result<()>;
 
     /// The session's budget, which sorts, hash tables and buffers draw on.

@@ -152,6 +152,19 @@ impl Runner {
         }
     }
 
+    /// Whom a foreign key's action fires a table's triggers as, if not as the current role. Any writer from before the feature may
+    /// have made a function that has no recorded owner, so such a one gets nobody's rights but its caller's.
+    pub fn owner_for_triggers(&self, table: Oid) -> Option<RoleId> {
+        let catalog = self.catalog();
+        let triggers = catalog.triggers(table);
+        if triggers.is_empty() {
+            return None;
+        }
+        let rights = self.rights();
+        let have_owners = (triggers.iter()).all(|it| rights.stated_owner(it.function).is_some());
+        have_owners.then(|| rights.owner(table))
+    }
+
     /// The name that is `current_user` in a function which has no recorded owner. Only a superuser changes one without taking it over.
     pub(super) fn owner_after_change(&self, old: Option<&Arc<Function>>) -> String {
         old.filter(|_| self.may_name_any_owner())

@@ -279,12 +279,11 @@ impl Host for Runner {
     }
 
     fn within_action(&self, table: Oid, act: Box<dyn FnOnce() -> Result<()> + '_>) -> Result<()> {
-        let (rights, act) = (self.rights(), || self.triggers.within_action(act));
-        // Until roles are enabled, any writer may have put a trigger on a table that counts as a superuser's.
-        if !rights.is_enabled() {
-            return act();
+        let act = || self.triggers.within_action(act);
+        match self.owner_for_triggers(table) {
+            Some(owner) => self.as_owner(owner, act),
+            None => act(),
         }
-        self.as_owner(rights.owner(table), act)
     }
 
     fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>> {
