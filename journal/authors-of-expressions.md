@@ -8,10 +8,10 @@ to ask for it is an error, and the row is listed.
 
 | What | Where it comes from |
 | --- | --- |
-| Names | The author's path. Then the table's schema if the database's path lacks it, which serves earlier definitions and restored ones. Then the rest, as before. |
+| Names | The author's path. Then the database's, and then the table's schema, which serve earlier definitions and restored ones. Then the rest, as before. |
 | A custom setting | It is an error in a default. A check that reads any setting counts as met, as before. |
 | A default's rights | The author's, unless it runs users' code. |
-| Rows under a policy | A check reads all rows of its owner's tables. Any other policy is an error, but for a default whose author runs it. |
+| Rows under a policy | A check reads all rows of its owner's tables. Any other policy is an error, but under a definer or for a default whose author runs it. |
 
 **Not chosen.**
 

@@ -13,13 +13,11 @@ def add_a_serial_and_then(f, author, afterwards):
     f.expect(until(lambda: depot.one("SELECT ref FROM jobs") is not None, 10), f"default: the NOT NULL column stays NULL, with {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "LEDGE-1")
 def late_row_gets_its_serial_after_the_table_has_a_new_owner(f):
     add_a_serial_and_then(f, "own", ["ALTER TABLE jobs OWNER TO heir"])
 
 
-@expected_failure
 @case("wrong", "LEDGE-1")
 def late_row_gets_its_serial_after_the_deploying_role_has_lost_its_rights(f):
     add_a_serial_and_then(f, "deploy", ["REVOKE own FROM deploy"])
@@ -50,7 +48,6 @@ def upgrade_before_a_late_row_comes(f, yards):
     f.expect(until(lambda: answer(depot, query) == [("1", "125"), ("2", "125")], 10), f"as-if-before: {answer(depot, query)}, with {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "LEDGE-2")
 def default_of_the_previous_release_reads_the_table_that_every_client_means(f):
     upgrade_before_a_late_row_comes(f, "limits")
@@ -80,7 +77,6 @@ def upgrade_with_a_sound_run(f, yards):
     f.expect(not listed(depot), f"only-broken-rows: 15 + 15 is under 125, but the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "LEDGE-2")
 def upgrade_lists_no_sound_row_if_its_schema_has_a_namesake_of_the_checks_table(f):
     upgrade_with_a_sound_run(f, "limits")
@@ -91,7 +87,6 @@ def upgrade_lists_no_sound_row_if_the_checks_table_has_no_namesake(f):
     upgrade_with_a_sound_run(f, "yard_limits")
 
 
-@expected_failure
 @case("wrong", "LEDGE-2")
 def restored_check_reads_the_table_that_every_client_means(f):
     first = f.add("first")
@@ -112,7 +107,6 @@ def merge_under_a_definers_check(f, guards):
     f.expect(not listed(depot), f"only-broken-rows: 15 + 15 is under 125, but the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "LEDGE-6")
 def sound_row_is_not_listed_if_a_definers_check_reads_under_a_forced_policy(f):
     merge_under_a_definers_check(f, ["ALTER TABLE limits FORCE ROW LEVEL SECURITY"])

@@ -30,7 +30,8 @@ def bulk_change_for_a_tablet(f, change, times, writer="depot", rows=300_000):
         tablet.start()
         has_come = until(lambda: answer(tablet, "SELECT count(*) FROM notes") == [("1",)], 60, 0.5)
         f.expect(has_come, f"converges: with a folder of {whole_folder_mb(tablet)} MB on a disk of {folder * times}, the tablet gets nothing: {errors(tablet)}")
-        f.expect(not has_come or not answer(tablet, "SELECT * FROM siding.check()"), "siding.check: the tablet is not sound")
+        found = has_come and answer(tablet, "SELECT * FROM siding.check()")
+        f.expect(not found, f"siding.check: the tablet is not sound: {found}")
         tablet.stop()
 
 

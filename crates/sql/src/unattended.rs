@@ -173,13 +173,21 @@ impl Interpreter for Unattended {
         let rights = runner.rights();
         let author = origin.author.map(|it| it.role);
         // Others can change what users' code does, and must not get the author's rights by that.
-        let role = author
-            .filter(|it| rights.name(*it).is_some() && !default.any(&mut may_run_users_code))
-            .unwrap_or_else(|| rights.owner(origin.table));
-        if author != Some(role) {
-            runner.refuse_to_hide_rows()?;
-        }
-        let outcome = runner.as_owner(role, || default.eval(&[], &runner));
+        let author =
+            author.filter(|it| rights.name(*it).is_some() && !default.any(&mut may_run_users_code));
+        let owner = rights.owner(origin.table);
+        let evaluate = |role| runner.as_owner(role, || default.eval(&[], &runner));
+        let is_denied = |it: &Error| it.state == SqlState::INSUFFICIENT_PRIVILEGE;
+        // The author may have lost its rights since.
+        let outcome = match author.filter(|it| *it != owner).map(evaluate) {
+            Some(outcome) if !outcome.as_ref().is_err_and(is_denied) => outcome,
+            _ => {
+                if origin.author.is_none_or(|it| it.role != owner) {
+                    runner.refuse_to_hide_rows()?;
+                }
+                evaluate(owner)
+            }
+        };
         // A function may have turned the node's stopping into an error of its own.
         interrupt.check()?;
         if runner.is_out_of_steps() {
@@ -316,15 +324,15 @@ impl Runner {
         let (catalog, usual) = (self.catalog(), Rc::clone(&self.values().search_path));
         let name_of = |oid: &Oid| Some(&catalog.schemas().find(|it| it.oid == *oid)?.name);
         let authors = origin.author.iter().flat_map(|it| &it.path);
-        // Clients that use a table off the database's path will have a path of their own. An earlier release or a dump
-        // leaves no more than that to go by.
+        // An earlier release or a dump leaves no author's path. Then a name means what it does to a client with the database's, or
+        // else to one that uses the table's schema.
         let mut database = Values::new(("", 0), false);
         database.use_database_path(&catalog);
-        let tables = (catalog.table(origin.table))
-            .and_then(|it| name_of(&it.schema))
-            .filter(|it| !database.search_path.contains(it));
+        let shared = usual.iter().filter(|it| database.search_path.contains(it));
+        let tables = (catalog.table(origin.table)).and_then(|it| name_of(&it.schema));
         let mut path = Vec::new();
-        for schema in authors.filter_map(name_of).chain(tables).chain(&*usual) {
+        let first = authors.filter_map(name_of).chain(shared).chain(tables);
+        for schema in first.chain(&*usual) {
             if Some(schema.as_str()) != hidden && !path.contains(schema) {
                 path.push(schema.clone());
             }
@@ -389,6 +397,11 @@ impl Confinement {
     /// the owner could as well lift it.
     pub fn lifts_policies(&self, authority: &Authority, table: Oid) -> bool {
         self.reader == Some(authority.role) && authority.owns(table)
+    }
+
+    /// Whether this is a `SECURITY DEFINER` function's authority, to which policies show the same rows whoever has written.
+    pub fn is_lent(&self, authority: &Authority) -> bool {
+        self.reader.is_some_and(|it| it != authority.role)
     }
 
     pub fn admit_relation(&self, found: Option<&Relation>, runner: &Runner) -> Result<()> {

@@ -204,8 +204,11 @@ impl Runner {
 
     /// With `row_security = off`, as `pg_dump` has it, a statement fails where it would leave rows out.
     pub fn check_sees_all_rows(&self, plan: &Prepared) -> Result<()> {
+        let is_lent = || (self.confinement.iter()).any(|it| it.is_lent(&self.authority()));
         match plan.secured_table() {
-            Some(table) if self.values().wants_all_rows => Err(would_hide_rows(&table.name)),
+            Some(table) if self.values().wants_all_rows && !is_lent() => {
+                Err(would_hide_rows(&table.name))
+            }
             Some(_) => self.transaction.come_under_policies(),
             None => Ok(()),
         }

@@ -306,11 +306,12 @@ fn dropped_and_revived(objects: &Objects) -> (BTreeMap<Oid, Dropped<'_>>, Vec<&D
         | Definition::Composite(_) = definition
             && let Some(object) = objects.get(definition.oid())
             && let recorded = stored::field(&object.cells, stored::DROPPED)
+            && let is_revived = stored::field(&object.cells, stored::REVIVED) == Some(true)
             && (recorded.is_some()
-                || (was_dropped_in_format_4(&object.cells)
+                || ((is_revived || was_dropped_in_format_4(&object.cells))
                     && is_last_of_its_name(objects, definition)))
         {
-            if stored::field(&object.cells, stored::REVIVED) == Some(true) {
+            if is_revived {
                 revived.push(definition);
                 continue;
             }

@@ -105,7 +105,8 @@ impl Undo<'_> {
             let creator = definition.cell(ColumnId::LOCATION).map(|it| it.version);
             let columns = if is_dropped { &mut dropped } else { &mut live };
             let drop = definition.cell(stored::DROPPED);
-            let was_there = drop.is_none_or(|it| it.version.time.micros >= self.applied_at);
+            let was_there = creator.is_none_or(|it| it.time.micros <= self.applied_at)
+                && drop.is_none_or(|it| it.version.time.micros >= self.applied_at);
             columns.push((column, creator, was_there));
         }
         dropped.retain(|(old, creator, _)| {
