@@ -1,10 +1,10 @@
-# PAWL-1: a salvaged depot's backup replaces the only copy once the last one's record is forgotten
+# PAWL-1: a salvaged depot's backup replaces the only copy once the last one's record is gone
 
 **Found by** an independent model-run test of the fixes to what counts as safe.
 
-**How it showed.** A tablet is wiped on the word of the only depot's backup. Damage later takes a tenth of its rows from the depot. The nightly backup, which `docs/backups.md` says fails, succeeds, and the file is left with 89,952 of 100,000 rows. That happens (a) if the depot has been restored from that backup and has taken none since, (b) if any other tablet's loss in the scope was listed when the last backup was taken, although that backup has all of the wiped tablet's rows, and (c) if the damage also takes the small table that has the record (seen once, no case). 0.7.0 refuses no backup at all.
+**How it showed.** A tablet is wiped on the word of the only depot's backup. Damage later takes a tenth of its rows from the depot. The nightly backup, which `docs/backups.md` says fails, succeeds, and the file is left with 89,952 of 100,000 rows. That happens (a) if the depot has been restored from that backup and has taken none since, (b) if any other tablet's loss in the scope was listed when the last backup was taken, although that backup has all of the wiped tablet's rows, and (c) if the damage takes the record too. That needs one fault only: a lost or truncated table, or an emptied log, that had a day's rows and the record of their backup. The file is then left with 0 of 3,000 rows, although the depot lists a loss of unknown extent. 0.7.0 refuses no backup at all.
 
-**Cause.** Read, and the controls agree. `is_backup_a_loss` (`net/src/fleet/safety/backups.rs`) reads the record that vouching reads, and takes a missing one for an empty backup. That record "may say too little", which is safe for vouching and unsafe here. `forget_backup` empties it at a restore, and `record_backup` deletes each scope that has a hole.
+**Cause.** Read, and the controls agree. `is_backup_a_loss` (`net/src/fleet/safety/backups.rs`) reads the record that vouching reads, and takes a missing one for an empty backup. That record "may say too little", which is safe for vouching and unsafe here. `forget_backup` empties it at a restore, `record_backup` deletes each scope that has a hole, and it lives in the database that was damaged. An entry that names no places refuses nothing.
 
 **Open.**
 

@@ -1,10 +1,11 @@
-"""A salvaged depot's nightly backup, when the record of the one before has been forgotten."""
+"""A salvaged depot's nightly backup, when the record of the one before is gone."""
+import os
 import subprocess
 
 from rig import answer, case, expected_failure, until
 from steps_backups import COUNT, ROWS, discard
 from steps_crews import says_safe
-from steps_store import READINGS, insert, overwrite, salvage, segments, spoil_rows
+from steps_store import READINGS, insert, overwrite, salvage, segments, spoil_rows, tables
 from steps_sync import back_up, restore
 
 WIPED = f"{COUNT} WHERE id <= {ROWS}"
@@ -75,3 +76,40 @@ def damaged_depot_keeps_a_backup_from_the_time_of_a_tablets_listed_loss(f):
 @case("held")
 def damaged_depot_keeps_a_backup_from_after_a_tablets_loss_was_dismissed(f):
     after_another_tablets_loss(f, True)
+
+
+def newest_table_is_damaged(f, damage):
+    """One fault. A day's rows are in the same table as the record of their backup."""
+    depot, tablet = f.pair(*READINGS)
+    depot.stop()
+    depot.start()
+    tablet.run(insert(first, first + 99) for first in range(1, 3000, 100))
+    f.settle()
+    back_up(f, depot)
+    f.require(until(lambda: says_safe(tablet), 40), "set-up: the tablet is not safe")
+    discard(f, depot, tablet)
+    depot.stop()
+    depot.start().stop()
+    damage(depot)
+    salvage(f, depot)
+    f.require(depot.start().one(COUNT) < 3000, "set-up: no row is lost")
+    nightly = subprocess.run(f.command("backup", "--data", depot.dir, f"{depot.dir}.backup"), capture_output=True)
+    left = restore(f, depot).one(COUNT)
+    f.expect(left == 3000, f"no-loss: the nightly backup ended with {nightly.returncode}, and the file has {left} of 3000 rows")
+
+
+@expected_failure
+@case("loss", "PAWL-1")
+def depot_that_has_lost_a_table_keeps_its_backup(f):
+    newest_table_is_damaged(f, lambda depot: tables(depot)[-1].unlink())
+
+
+@expected_failure
+@case("loss", "PAWL-1")
+def depot_with_a_truncated_table_keeps_its_backup(f):
+    newest_table_is_damaged(f, lambda depot: os.truncate(path := tables(depot)[-1], path.stat().st_size // 2))
+
+
+@case("held")
+def depot_with_a_flipped_bit_among_its_rows_keeps_its_backup(f):
+    newest_table_is_damaged(f, lambda depot: spoil_rows(depot, 20))
