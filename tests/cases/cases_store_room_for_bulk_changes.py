@@ -14,6 +14,14 @@ def whole_folder_mb(node):
     return int(subprocess.run(["du", "-smL", node.dir], capture_output=True, text=True).stdout.split()[0])
 
 
+def check_between_restarts(node):
+    """A large merge can make a node on such a disk restart once it has ended (LEFT-18)."""
+    end = time.monotonic() + 60
+    while str(found := answer(node, "SELECT * FROM siding.check()")).startswith(("ERROR 57P0", "ERROR None")) and time.monotonic() < end:
+        time.sleep(0.5)
+    return found
+
+
 def bulk_change_for_a_tablet(f, change, times, writer="depot", rows=300_000):
     f.opts.tablet_cache_mb = "256"
     depot, tablet = f.pair(NOTES, *READINGS)
@@ -30,8 +38,8 @@ def bulk_change_for_a_tablet(f, change, times, writer="depot", rows=300_000):
         tablet.start()
         has_come = until(lambda: answer(tablet, "SELECT count(*) FROM notes") == [("1",)], 60, 0.5)
         f.expect(has_come, f"converges: with a folder of {whole_folder_mb(tablet)} MB on a disk of {folder * times}, the tablet gets nothing: {errors(tablet)}")
-        found = has_come and answer(tablet, "SELECT * FROM siding.check()")
-        f.expect(not found, f"siding.check: the tablet is not sound: {found}")
+        if has_come:
+            f.expect(not (found := check_between_restarts(tablet)), f"siding.check: the tablet is not sound: {found}")
         tablet.stop()
 
 

@@ -1,4 +1,4 @@
-# UPGRADE-20: a function that a fork had kept vanished when it was replaced
+# UPGRADE-30: a function that a fork had kept vanished when it was replaced
 
 **Found by** the cases of saved fleets, once DDL was refused for changing what stored SQL means.
 
