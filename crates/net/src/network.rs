@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use siding_members::{Coverage, Feature, LastFullDepot, Member, Membership, Refusal, Remains};
@@ -367,6 +367,12 @@ impl Network {
         self.node.hurry();
     }
 
+    /// Lets go of the replaced values that are kept for peers, so that a purge of the store erases them.
+    pub fn forget_replaced_values(&self) -> Result<()> {
+        crate::peer::old_snapshots::give_up(&self.node);
+        Ok(self.node.replica.forget_parcels()?)
+    }
+
     /// How much this node syncs.
     pub fn sync_mode(&self) -> SyncMode {
         self.node.dialling.mode()
@@ -481,6 +487,11 @@ impl Network {
         self.node.authority.leaving.has_retired_edits()
     }
 
+    /// Whether the latest backup has writes that the snapshot `saved` has lost to damage, so that it must stay the latest.
+    pub fn is_backup_a_loss(&self, saved: &Snapshot) -> Result<bool> {
+        safety::is_backup_a_loss(&self.node, saved)
+    }
+
     /// Takes in that a backup of the snapshot `saved` has been kept, which is `lacking` some large values.
     pub fn note_backup(&self, saved: &Snapshot, lacking: &HashSet<BlobId>) -> Result<()> {
         safety::record_backup(&self.node, saved, lacking)?;
@@ -507,6 +518,13 @@ impl Network {
     /// How far this tablet's clock is behind its own last write, if it is.
     pub fn clock_lag(&self) -> Result<Option<Duration>> {
         self.node.clock_lag()
+    }
+
+    /// The earliest clock of the peers that are connected, in seconds since 1970.
+    pub fn earliest_peers_clock(&self) -> Option<i64> {
+        let connections = self.node.connections();
+        let earliest = connections.iter().map(|it| it.peers_clock()).min();
+        earliest.map(|micros| micros / 1_000_000)
     }
 
     /// Says how this node, if it is a tablet, keeps unheard open work out of the periods that it lets go. It lets none go until then.
@@ -547,34 +565,23 @@ impl Network {
 
     /// The commits of this node's clients that have not come this far, if there are any.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
-        if reached == Reached::Depot && self.is_own_depot() {
+        if reached == Reached::Depot && self.node.is_own_depot() {
             return None;
         }
         self.node.unsynced(reached)
     }
 
-    /// A depot's own disk counts, for as long as it is a depot of its fleet. One that has lost
-    /// scopes holds them until it has handed them over, but is their depot no more.
-    fn is_own_depot(&self) -> bool {
-        let snapshot = self.node.store.snapshot();
-        let holds_no_more = |own: Arc<Member>| own.readable.includes(snapshot.holdings());
-        self.node.is_depot(self.node.id)
-            && self
-                .node
-                .authority
-                .member(self.node.id)
-                .is_some_and(holds_no_more)
-            && self.shut_out().is_none()
+    /// Whether a depot has the commit with this number and all before it, with their attachments.
+    pub fn has_reached_depot(&self, commit: u64) -> Result<bool> {
+        Ok(!self.node.owed(Reached::Depot)?.has_any_through(commit))
     }
 
     /// This node's own attachments that no depot has, if there are any.
     pub fn undelivered(&self) -> Result<Option<Undelivered>> {
-        if self.is_own_depot() {
+        if self.node.is_own_depot() {
             return Ok(None);
         }
-        let is_shut_out = self.shut_out().is_some();
-        self.node.replica.blobs().set_shut_out(is_shut_out);
-        Ok(self.node.replica.blobs().undelivered(Instant::now())?)
+        self.node.undelivered()
     }
 
     /// Fetches those of the blobs that are not here, side by side, and counts them all as just used.

@@ -12,7 +12,7 @@ pub(crate) mod authorship;
 mod change_type;
 mod client_copies;
 mod columns;
-mod commit;
+pub(super) mod commit;
 mod constraints;
 mod copies;
 mod copy_records;
@@ -119,8 +119,11 @@ struct State {
     is_replica: bool,
     /// See `restoring.rs`.
     is_restoring: bool,
+    is_dumping: bool,
     /// The tables that it may not restore, since its role does not own them.
     others_tables: Vec<Oid>,
+    /// What the labels of the tables that it has restored rows to say of those.
+    dumped_scopes: BTreeMap<Oid, dumped_children::DumpedScopes>,
     /// Whether policies have limited one of its statements.
     is_under_policies: bool,
     /// How many advisory locks it has taken for itself.
