@@ -59,7 +59,6 @@ def wipe_linked_rows(f, is_damaged):
     f.expect(not left, f"erased: {left} bytes are left where rows was linked to")
 
 
-@expected_failure
 @case("hole", "YARD-4")
 def repair_leaves_linked_rows_where_no_wipe_reaches_them(f):
     wipe_linked_rows(f, is_damaged=True)
@@ -68,6 +67,18 @@ def repair_leaves_linked_rows_where_no_wipe_reaches_them(f):
 @case("held")
 def wipe_erases_linked_rows_that_were_never_repaired(f):
     wipe_linked_rows(f, is_damaged=False)
+
+
+@case("hole", "YARD-4")
+def wipe_erases_linked_rows_that_an_earlier_releases_repair_has_renamed(f):
+    depot, tablet = stopped_tablet(f)
+    shutil.copytree(tablet.dir / "rows", tablet.dir / "salvaged-1")
+    link(tablet, "salvaged-1", f.dir / "disk")
+    tablet.start()
+    depot.rows("SELECT siding.revoke('tablet', wipe => true)")
+    tablet.proc.wait(30)
+    left = [path.name for path in (f.dir / "disk").rglob("*") if path.is_file()]
+    f.expect(not left, f"erased: {left} are left where rows was linked to")
 
 
 def mend_on_a_disk(f, name):
@@ -84,7 +95,6 @@ def mend_on_a_disk(f, name):
         f.expect(is_mended(tablet, 2), f"mended: {log(tablet).count('restarting')} restarts; {log(tablet)[-200:]}")
 
 
-@expected_failure
 @case("stuck", "YARD-5")
 def repair_of_rows_that_are_a_mount_point_restarts_the_node_for_ever(f):
     mend_on_a_disk(f, "rows")

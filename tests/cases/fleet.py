@@ -124,7 +124,7 @@ class Node:
         cmd += ["--cache-mb", self.fleet.opts.tablet_cache_mb] if self.scopes else []
         for link in self.links.values():
             cmd += ["--peer", f"127.0.0.1:{link.port}"]
-        env = {k: v for k, v in os.environ.items() if not k.startswith("SIDING_")}
+        env = {k: v for k, v in os.environ.items() if not k.startswith("SIDING_") or k == "SIDING_CHECK_INVARIANTS"}
         with open(f"{self.dir}.log", "ab") as log:
             self.proc = subprocess.Popen(map(str, cmd), stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                                          env={**env, "SIDING_PASSWORD": PASSWORD, **self.env})

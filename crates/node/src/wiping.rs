@@ -14,8 +14,10 @@ use siding_store::KEY_FILE;
 
 /// These go first, since the rest is of little use without them.
 const FIRST: [&str; 2] = [KEY_FILE, "rows"];
-/// An operator may have put these on another disk, behind a symbolic link. No other link is followed.
-const MAY_BE_LINKS: [&str; 4] = ["rows", "blobs", "staging", "relays"];
+/// An operator may have put these on another disk, behind a symbolic link. No other link is followed, but for what
+/// the repair of an earlier release has renamed `rows` to.
+const MAY_BE_LINKS: [&str; 5] = ["rows", "blobs", "staging", "relays", "damaged"];
+const SALVAGED: &str = "salvaged-";
 
 /// Fails if the folder has been wiped, after finishing that.
 pub fn refuse_wiped(folder: &Path) -> Result<()> {
@@ -55,7 +57,8 @@ fn erase(folder: &Path) -> io::Result<()> {
     // One file that cannot be removed must not save the others.
     let mut removed = Ok(());
     for name in names {
-        let follows_link = MAY_BE_LINKS.iter().any(|it| name == *it);
+        let follows_link = MAY_BE_LINKS.iter().any(|it| name == *it)
+            || name.to_string_lossy().starts_with(SALVAGED);
         removed = removed.and(remove(&folder.join(name), follows_link));
         marked = marked.or_else(|_| mark_wiped(folder));
     }

@@ -93,7 +93,7 @@ fn salvage(options: &Options) -> Result<()> {
         println!("What is or may be lost is listed in siding.conflicts as incomplete.");
     }
     println!(
-        "The damaged files are still in the folder, under salvaged-*. Delete them when you are content."
+        "The damaged files are still in the folder, under salvaged-* or rows/salvaged-*. Delete them when you are content."
     );
     Ok(())
 }

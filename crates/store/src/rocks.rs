@@ -13,6 +13,7 @@ pub(crate) mod loose_filter;
 pub(crate) mod own_heads;
 pub(crate) mod packed;
 pub(crate) mod parking;
+mod set_aside;
 mod side_sync;
 pub(crate) mod table_file;
 pub(crate) mod tuning;

@@ -19,7 +19,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use siding_disk::Result;
 
-use crate::rocks::data_directory::{CONDEMNED, DAMAGED, Folder, LIMPING};
+use crate::rocks::data_directory::{CONDEMNED, Folder, LIMPING};
 use crate::rocks::health::room_for;
 use crate::store::Store;
 
@@ -50,20 +50,17 @@ fn failed_attempt(folder: &Folder) -> Option<Attempt> {
 
 /// At a start, puts the damaged database back if its mending was given up. A crash on the way only starts this again.
 pub(crate) fn put_back_if_given_up(folder: &Folder) -> Result<()> {
-    let damaged = folder.path().join(DAMAGED);
-    if failed_attempt(folder).is_some() && damaged.exists() {
+    folder.finish_putting_back()?;
+    if failed_attempt(folder).is_some() && folder.damaged().exists() {
         folder.unmark(CONDEMNED)?;
-        if folder.rows().exists() {
-            fs::remove_dir_all(folder.rows())?;
-        }
+        folder.discard_rows()?;
         folder.mark(LIMPING)?;
-        fs::rename(damaged, folder.rows())?;
-        folder.sync()?;
+        folder.put_damaged_back()?;
     }
     if folder.has(CONDEMNED) {
         folder.unmark(GAVE_UP)?;
         folder.unmark(GAVE_UP_FOR_ROOM)?;
-    } else if !folder.has(DAMAGED) {
+    } else if !folder.damaged().exists() {
         folder.unmark(MENDING)?;
     }
     Ok(())
@@ -148,7 +145,7 @@ impl Store {
 
     /// The size of the database that is set aside.
     pub fn bytes_set_aside(&self) -> u64 {
-        room_for(&self.folder().join(DAMAGED)).used
+        room_for(&self.shared.engine.folder.damaged()).used
     }
 
     /// For how long a peer should have been in reach before the next attempt. It doubles with each that has failed.

@@ -28,7 +28,6 @@ pub const KEY_FILE: &str = "node.key";
 
 pub(crate) const LIMPING: &str = "LIMPING";
 pub(crate) const CONDEMNED: &str = "CONDEMNED";
-pub(crate) const DAMAGED: &str = "damaged";
 
 pub(crate) struct Folder {
     path: PathBuf,

@@ -30,7 +30,7 @@ use crate::read::schema::Schema;
 use crate::repair::reprieve::{MENDING, put_back_if_given_up};
 use crate::repair::salvage;
 use crate::rocks::data_directory::{
-    CONDEMNED, DAMAGED, FORMAT, FORMAT_FILE, Folder, KEY_FILE, LIMPING, read_format,
+    CONDEMNED, FORMAT, FORMAT_FILE, Folder, KEY_FILE, LIMPING, read_format,
 };
 use crate::rocks::engine::{Engine, Writes};
 use crate::rocks::errors::from_rocksdb;
@@ -167,7 +167,7 @@ fn make_twin(
     schema: &Arc<dyn Schema>,
     on_opening: impl FnOnce(&Store),
 ) -> Result<()> {
-    if folder.has(DAMAGED) || folder.has(CONDEMNED) {
+    if folder.damaged().exists() || folder.has(CONDEMNED) {
         return Err(Error::Damaged("it was being mended".to_owned()));
     }
     let path = folder.path().join(WORK);
@@ -306,13 +306,15 @@ fn rewrite_records(engine: &Engine, format: Format) -> Result<()> {
 
 /// Has the start that follows set the database aside, if it is not already. This release could not go back to it.
 fn leave_to_salvage(folder: &Folder, number: u32) -> Result<()> {
-    let database = if folder.has(DAMAGED) { DAMAGED } else { "rows" };
-    let path = folder.path().join(database);
+    let path = if folder.damaged().exists() {
+        folder.damaged()
+    } else {
+        folder.rows()
+    };
     fs::create_dir_all(&path)?;
-    folder.write(
-        &format!("{database}/{FORMAT_FILE}"),
-        format!("{number}\n").as_bytes(),
-    )?;
+    // It may be on another disk than the folder. Until FORMAT changes, each start writes this again.
+    fs::write(path.join(FORMAT_FILE), format!("{number}\n"))?;
+    sync_file(path.join(FORMAT_FILE))?;
     sync_directory(path)?;
     folder.unmark(MENDING)?;
     folder.mark(CONDEMNED)?;

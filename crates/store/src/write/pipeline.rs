@@ -16,7 +16,6 @@ use crate::input::terms::Terms;
 use crate::keys::Sink;
 use crate::moves::borders::{Borders, MovedHeads};
 use crate::read::snapshot::{Facts, Snapshot};
-use crate::rocks::data_directory::DAMAGED;
 use crate::shared::{CommitLock, Shared};
 use crate::size::Size;
 
@@ -47,7 +46,7 @@ pub(crate) struct Pending {
 impl Pipeline {
     pub(crate) fn load(shared: &Arc<Shared>, borders: Borders) -> Result<Self> {
         let snapshot = shared.snapshot();
-        let awaits_salvage = shared.engine.folder.has(DAMAGED);
+        let awaits_salvage = shared.engine.folder.damaged().exists();
         Ok(Self {
             shared: shared.clone(),
             delivery: Mutex::new(UnsyncedCommits::load(&snapshot, awaits_salvage)?),

@@ -10,6 +10,7 @@ mod history;
 mod holes;
 mod late_writes;
 mod layers;
+mod linked_rows;
 mod lost_updates;
 mod moves;
 mod node;
