@@ -1,7 +1,7 @@
 """Held batches on a depot that has a bad block."""
 import time
 
-from rig import answer, case, expected_failure, listed, until
+from rig import answer, case, listed, until
 from steps_crews import JOBS, fill
 from steps_store import flip, log, segments
 from steps_sync import comes_to, founder, listening
@@ -60,7 +60,6 @@ def block_is_misread_for_a_while(f, is_merged_meanwhile):
     has_the_work(f, depot)
 
 
-@expected_failure
 @case("loss", "SHUNT-15")
 def held_work_of_a_lost_tablet_outlasts_a_merge_that_misreads_a_block(f):
     block_is_misread_for_a_while(f, is_merged_meanwhile=True)
@@ -71,7 +70,6 @@ def held_work_of_a_lost_tablet_outlasts_a_query_that_misreads_a_block(f):
     block_is_misread_for_a_while(f, is_merged_meanwhile=False)
 
 
-@expected_failure
 @case("loss", "SHUNT-16")
 def held_work_of_a_lost_tablet_outlasts_a_repair_of_the_depot(f):
     depot, office, foreman = depot_with_held_work(f)

@@ -51,7 +51,7 @@ use crate::replica::task::{ApplyTask, Work};
 use crate::replica::wants::Wants;
 use crate::staging::inbox::SharedInbox;
 use crate::staging::peer_heads::LatestHeads;
-use crate::staging::recovery::recover_inbox;
+use crate::staging::recovery::Recovery;
 use crate::staging::refusal::Refusal;
 use crate::staging::retained::Retention;
 use crate::staging::shortage::{self, Shortages, Unfitting};
@@ -152,8 +152,15 @@ impl Replica {
             wake.clone(),
         );
         blobs.load_excused()?;
+        let recovery = Recovery {
+            store: &store,
+            authority: &*authority,
+            blobs: &blobs,
+            config: &config,
+            now,
+        };
         Ok(Arc::new(Self {
-            inbox: recover_inbox(&store, &*authority, &blobs, &config, now)?,
+            inbox: recovery.inbox()?,
             quotas: blobs.row_quotas.clone(),
             packer: Packer::open(&store, now)?,
             shelf: Shelf::open(store.clone(), blobs.clone())?,
@@ -840,14 +847,26 @@ impl Replica {
         self.live.clear(sequence);
     }
 
-    /// [`Store::salvage`], which may change rows behind the heads.
-    pub fn salvage(&self, writable: &ScopeSet) -> siding_store::Result<()> {
+    /// [`Store::salvage`], which may change rows behind the heads. The batches that the damaged database held back are then staged again.
+    pub fn salvage(&self, writable: &ScopeSet, now: Instant) -> siding_store::Result<()> {
         let salvaged = self.store.salvage(writable);
         self.forget_encoded_rows();
-        salvaged.map(drop)
+        salvaged?;
+        let recovery = Recovery {
+            store: &self.store,
+            authority: &*self.authority,
+            blobs: &self.blobs,
+            config: &self.config,
+            now,
+        };
+        if let Err(error) = recovery.restore_set_aside(&self.inbox) {
+            tracing::warn!(%error, hint = "check the disk, and restart the node", "could not stage again the batches that were held back");
+        }
+        (self.wake)();
+        Ok(())
     }
 
-    /// The same for [`Store::salvage_on_trial`].
+    /// [`Store::salvage_on_trial`], which may change rows behind the heads.
     pub fn salvage_on_trial(&self) -> siding_store::Result<()> {
         let salvaged = self.store.salvage_on_trial();
         self.forget_encoded_rows();

@@ -424,7 +424,9 @@ impl Node {
                 None => ScopeSet::only([]),
             };
             // Logins are turned away meanwhile, and should not have to wait to be told.
-            MutexGuard::unlocked(&mut state, || self.replica.salvage(&writable))?;
+            MutexGuard::unlocked(&mut state, || {
+                self.replica.salvage(&writable, Instant::now())
+            })?;
             self.membership.release_given_up_places()?;
             self.wakers.sessions.notify_one();
             self.wakers.deliveries.notify_one();

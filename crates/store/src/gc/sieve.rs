@@ -449,15 +449,19 @@ impl<'a> Sieve<'a> {
         let Some(root) = self.root_to_delete(stored, change)? else {
             return Ok(());
         };
+        // Another node's salvage may have brought the row back under a dot that the note does not name. Any update may then be late.
+        let is_back = stored.cell_in(root.scope, ColumnId::LOCATION).is_some();
         // An update that comes for the first time may be one that the real delete never saw.
         let (mut seen, mut late) = (Vec::new(), Vec::new());
         for cell in change.proven_cells().filter(|it| it.scope == root.scope) {
             let is_inserted = cell.version.sources().any(|it| it == root.version);
-            let is_seen = is_inserted || self.has_had(cell.scope, cell.place)?;
+            let is_seen = is_inserted || (!is_back && self.has_had(cell.scope, cell.place)?);
             if is_seen { &mut seen } else { &mut late }.push(cell.clone());
         }
         let (mut seen, mut late) = (Document::from_cells(seen), Document::from_cells(late));
-        seen.remove_late_writes(stored);
+        if !is_back {
+            seen.remove_late_writes(stored);
+        }
         last_writes::judge_late_writes(self.snapshot, key, stored, &mut late)?;
         let key_columns = self.snapshot.schema().key_columns(key.table);
         change.join(delete_anew(&root, &seen, &key_columns));
@@ -469,16 +473,15 @@ impl<'a> Sieve<'a> {
     fn root_to_delete(&mut self, stored: &Document, change: &Document) -> Result<Option<Cell>> {
         let is_root = |it: &&Cell| it.column == ColumnId::LOCATION && it.place != Dot::PENDING;
         for root in change.cells().iter().filter(is_root) {
-            let snapshot = self.snapshot;
+            let (snapshot, ours) = (self.snapshot, stored.cell_in(root.scope, root.column));
             let note = self.note.get_or_insert_with(|| snapshot.collected_places());
-            if stored.cell_in(root.scope, ColumnId::LOCATION).is_some()
-                || !note.has(root.scope, root.place)
-            {
+            if ours.is_some_and(|it| it.place == root.place) || !note.has(root.scope, root.place) {
                 continue;
             }
-            // A batch's cells from behind the horizon are dropped, and its sender gets a live set.
+            // A batch's cells from behind the horizon are dropped unless the row is here, and its sender gets a live set.
             let horizon = self.head(root.scope, root.place.writer)?.1;
-            if self.open_since.is_some() || root.place.position > horizon.position {
+            if ours.is_some() || self.open_since.is_some() || root.place.position > horizon.position
+            {
                 return Ok(Some(root.clone()));
             }
         }

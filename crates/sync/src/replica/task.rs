@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Instant;
 
-use siding_store::Error::{BringsDoubt, FetchesRow};
+use siding_store::Error::{BringsDoubt, Damaged, FetchesRow};
 use siding_store::{DotSet, ScopeId, ScopeSet};
 
 use crate::apply::merge::{Gain, find_forbidden, find_late_change, merge};
@@ -136,7 +136,15 @@ fn apply(
     } else {
         attempt()
     };
-    if let Some(error) = merged.as_ref().err().and_then(Error::of_bad_disk) {
+    let fault_of_disk = match &merged {
+        // The block may read well again, or the node be mended.
+        Err(Error::Store(error @ Damaged(_))) => {
+            let has_only_copy = claimed.iter().any(|(it, _)| it.may_be_only_copy);
+            has_only_copy.then_some(error)
+        }
+        other => other.as_ref().err().and_then(Error::of_bad_disk),
+    };
+    if let Some(error) = fault_of_disk {
         let group = std::mem::take(claimed);
         replica.relays.lock().clear();
         replica.shortages.abandon_merge(inbox, store, group, error);

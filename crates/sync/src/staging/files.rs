@@ -128,6 +128,15 @@ impl StagingFile {
         fs::hard_link(Self::at(directory, id).path, name)
     }
 
+    /// Makes it the file of the transfer `id` in `directory`.
+    pub(crate) fn move_to(self, directory: &Path, id: TransferId) -> io::Result<Self> {
+        assert_unlocked();
+        let moved = Self::at(directory, id);
+        fs::rename(&self.path, &moved.path)?;
+        sync_directory(directory)?;
+        Ok(moved)
+    }
+
     /// The files in `directory`, oldest first.
     pub(crate) fn list(directory: &Path) -> Result<Vec<(TransferId, Self)>> {
         let mut files = Vec::new();

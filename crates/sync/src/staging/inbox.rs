@@ -270,11 +270,17 @@ impl Inbox {
 
     /// Adds a transfer that an earlier run left on disk.
     pub(crate) fn restore(&mut self, transfer: Transfer, payload: Payload) {
-        assert!(transfer.id >= self.next_id && transfer.is_on_disk);
-        self.next_id = transfer.id + 1;
+        assert!(transfer.is_on_disk);
+        self.next_id = self.next_id.max(transfer.id + 1);
         self.payloads.insert(transfer.id, payload);
         self.transfers.insert(transfer);
         self.has_changed = true;
+    }
+
+    /// An id for a transfer that is about to be [restored](Self::restore).
+    pub(crate) fn take_id(&mut self) -> TransferId {
+        self.next_id += 1;
+        self.next_id - 1
     }
 
     /// Starts a transfer. `after` is that of the batch before it, unless that one is applied.
@@ -284,8 +290,7 @@ impl Inbox {
         payload: Payload,
         now: Instant,
     ) -> TransferHandle {
-        let id = self.next_id;
-        self.next_id += 1;
+        let id = self.take_id();
         let mut transfer = Transfer::new(id, new.peer, new.manifest, now);
         transfer.after = new.after;
         transfer.is_large = new.is_large;

@@ -58,7 +58,7 @@ impl Simulation {
         // The depot may have applied other batches meanwhile, and the copy has those.
         self.check_whole(0);
         let replica = &self.fleet.nodes[&node].replica;
-        replica.salvage(&rights.write).unwrap();
+        replica.salvage(&rights.write, self.fleet.now).unwrap();
         self.may_be_in_doubt.insert(node);
         self.check_whole(node);
     }

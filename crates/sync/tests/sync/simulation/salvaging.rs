@@ -75,7 +75,10 @@ impl Simulation {
             self.fleet.sync(node, source);
             self.fleet.links = others;
             let writable = &self.fleet.roll[&self.fleet.id(node)].write;
-            self.fleet.nodes[&node].replica.salvage(writable).unwrap();
+            self.fleet.nodes[&node]
+                .replica
+                .salvage(writable, self.fleet.now)
+                .unwrap();
         } else {
             self.fleet.store(node).salvage_alone().unwrap();
             self.fleet.restart(node);
@@ -170,6 +173,12 @@ fn a_salvage_does_not_erase_the_late_update_of_a_moved_row() {
 #[test]
 fn a_collected_row_does_not_come_back_from_a_salvage_with_a_stale_copy() {
     Simulation::salvaging(43510724, false).run();
+}
+
+/// WITNESS-4.
+#[test]
+fn a_collected_row_that_is_back_under_a_new_dot_is_deleted_once_its_original_comes() {
+    Simulation::salvaging(48000516, false).run();
 }
 
 /// SYNC-991 and STORE-407.
