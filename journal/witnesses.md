@@ -56,3 +56,6 @@ The store does not check that a new head's dependencies are covered, since only 
 
 The damage of a simulated run deletes the newest table, and RocksDB's compaction threads decided what that had. So seed 230367 failed on a busy machine and passed on an idle one.
 These runs now have no compaction at all, and the number of a replaced database comes from the seed too. `a_seed_with_salvages_replays_its_run` compares six pairs of runs.
+The seeds that were pinned before run both with compaction and without.
+
+Of about 1,000 new seeds, one failed ([WITNESS-4](bugs/witness-4-a-collected-row-came-back-under-a-new-dot.md)). They ran on code from before that fix.

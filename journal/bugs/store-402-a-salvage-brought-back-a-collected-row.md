@@ -33,6 +33,6 @@ Two seeds fail for it:
 - In 46000207 the take-back beats a true epitaph that another node writes later. Tablets show the deleted row again until the salvaged node has had a live set, and has said so in the next round. The code from before these fixes fails it too.
 - In 45000348 the mark stays in a scope that the row has left. A tablet with only that scope takes the row for deleted, and not for moved. No query there would show it either way.
 
-We had thought that this needed a flag through the write path. But a lane that has gone back has no horizon over the root, and [a mark is now inferred only inside one](../witnesses.md). Tests assert that after every merge, and both seeds are pinned.
+We had thought that this needed a flag through the write path. But a lane that has gone back has no horizon over the root, and [a mark is now inferred only inside one](../witnesses.md). Tests assert that after every merge, and `a_row_that_moves_with_no_root_is_not_marked_outside_a_horizon` shows it. Both seeds are pinned.
 
 **The seeds still find rare cases.** Three sweeps of new seeds, each after the fixes that the one before had called for, failed 4 of 400, 2 of 400 and 2 of 500. Each failure is traced here or on a page that this one links to, or is [SYNC-991](sync-991-a-child-followed-a-half-collected-parent.md), [STORE-406](store-404-a-salvaged-root-shared-its-dot.md) or [SYNC-312's](sync-312-an-open-move-pulls-a-row-back.md).

@@ -609,6 +609,23 @@ pub(crate) fn scope_under(
     }
 }
 
+/// Whether the deleted row `parent` has been collected in the scope of its `child`. What is left of it may then say where it was before.
+pub(crate) fn has_lost_track_of(
+    now: &Snapshot,
+    (key, parent): (RowKey, &Document),
+    child: &Document,
+) -> Result<bool> {
+    let is_rootless = |scope: &ScopeId| {
+        parent.cell(ColumnId::DELETED).is_some()
+            && parent.cell_in(*scope, ColumnId::LOCATION).is_none()
+    };
+    match child.scope().filter(is_rootless) {
+        // The lack of its root is not enough. Repair may bring that, and nothing would then look for the child again.
+        Some(scope) => now.has_death_record(scope, key),
+        None => Ok(false),
+    }
+}
+
 /// The change that takes `child` to the scope `to`, which is [under](scope_under) `parent`, if it is elsewhere. This node holds both
 /// scopes, or else the child [was dragged away](is_dragged_away) after an earlier move of the parent.
 pub(crate) fn drag(
@@ -624,11 +641,8 @@ pub(crate) fn drag(
     if !child.is_here() && (mover.holdings.contains(from.scope) || !is_dragged_away(child)) {
         return None;
     }
-    // What is left of a deleted parent may say where it was before, and another node may know better. Two that disagree
-    // would each fetch the child back.
-    let is_collected_here =
-        parent.has_fragment(from.scope) && parent.cell_in(from.scope, ColumnId::LOCATION).is_none();
-    if parent.cell(ColumnId::DELETED).is_some() && (is_collected_here || !child.is_here()) {
+    // Nodes can disagree on where a deleted parent was last (`has_lost_track_of`), and would each fetch the child back.
+    if !child.is_here() && parent.cell(ColumnId::DELETED).is_some() {
         return None;
     }
     // The fragments of the node's own tables need no proof, so they must not lead anywhere.

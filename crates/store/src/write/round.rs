@@ -18,7 +18,7 @@ use crate::item_room::{displace, displace_overfull};
 use crate::keys::{self, Sink};
 use crate::moves::follow::Follow;
 use crate::moves::forwarding::{
-    drag, followed_parent, has_wandered, scope_under, sources_of_delete,
+    drag, followed_parent, has_lost_track_of, has_wandered, scope_under, sources_of_delete,
 };
 use crate::read::children::stored_children;
 use crate::read::snapshot::Snapshot;
@@ -280,6 +280,11 @@ impl<'a> Round<'a> {
         };
         for &key in children {
             let child = self.peek(key);
+            if let Some(parent) = followed_parent(child)
+                && has_lost_track_of(self.now, (parent, self.peek(parent)), child)?
+            {
+                continue;
+            }
             let dragged = followed_parent(child).and_then(|parent| {
                 let parent = self.peek(parent);
                 let to = scope_under(child, parent, schema.has_own_periods(key.table))?;

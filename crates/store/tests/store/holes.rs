@@ -150,6 +150,21 @@ fn a_row_that_moves_over_a_hole_still_shows_in_its_new_scope() {
     assert_eq!(tablet.rows(), mover.rows());
 }
 
+/// STORE-407. In the middle of a salvage a root can be missing with no hole to show for it.
+#[test]
+fn a_row_that_moves_with_no_root_is_not_marked_outside_a_horizon() {
+    let (depot, mover) = (Node::depot(), Node::depot());
+    let tablet = Node::new(ScopeSet::only([ScopeId::GLOBAL, SECOND]), 512);
+    let key = depot.insert(Location::of(FIRST), 1)[0];
+    mover.pull(&depot);
+    depot.store.lose_rows([key].into()).unwrap();
+    mover.relocate(key, Location::of(SECOND));
+    depot.pull(&mover);
+    assert!(!row(&depot, key).has_root());
+    tablet.pull(&depot);
+    assert_eq!(tablet.rows(), mover.rows());
+}
+
 /// STORE-408. The mark is the one that a salvage by 0.7.0 wrote, and only the tablet lacks the root that refutes it.
 #[test]
 fn an_earlier_releases_mark_neither_erases_nor_hides_a_late_update() {

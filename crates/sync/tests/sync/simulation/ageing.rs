@@ -84,9 +84,5 @@ impl Simulation {
 
 #[test]
 fn periods_come_and_go_with_nothing_lost_or_torn() {
-    let mut seeds = seeds();
-    if std::env::var("SIDING_SEEDS").is_err() {
-        seeds.truncate(32);
-    }
-    run_these(seeds, Simulation::ageing, Simulation::run_ageing);
+    run_these(seeds(), Simulation::ageing, Simulation::run_ageing);
 }

@@ -9,8 +9,6 @@ use siding_members::Level;
 
 use super::{NODES, Simulation, run_these, seeds};
 
-const SEEDS_IN_CI: usize = 28;
-
 static DELIVERIES_OF_TOO_OLD: AtomicUsize = AtomicUsize::new(0);
 
 impl Simulation {
@@ -102,11 +100,8 @@ impl Simulation {
 
 #[test]
 fn two_releases_agree_and_nodes_that_are_too_old_deliver() {
-    let mut seeds = seeds();
-    if std::env::var_os("SIDING_SEEDS").is_none() {
-        seeds.truncate(SEEDS_IN_CI);
-    }
-    let is_many = seeds.len() >= SEEDS_IN_CI;
+    let seeds = seeds();
+    let is_many = seeds.len() >= 28;
     run_these(seeds, Simulation::releasing, Simulation::run);
     let count = DELIVERIES_OF_TOO_OLD.load(Ordering::Relaxed);
     println!("{count} nodes that were too old have delivered");

@@ -51,6 +51,10 @@ impl Simulation {
             compacts: false,
             ..Tuning::REAL
         };
+        Self::salvaging_with(seed, is_traced, tuning)
+    }
+
+    fn salvaging_with(seed: u64, is_traced: bool, tuning: Tuning) -> Self {
         let mut simulation = Self::tuned(seed, is_traced, NODES, tuning).with_undertaker(seed);
         let troubles = &mut simulation.troubles;
         (troubles.damage, troubles.losses) = (true, seed.is_multiple_of(4));
@@ -145,34 +149,42 @@ fn a_seed_with_salvages_replays_its_run() {
     }
 }
 
+/// These seeds were found with compaction, and take other paths without it.
+fn run_both_ways(seeds: &[u64]) {
+    for &seed in seeds {
+        Simulation::salvaging_with(seed, false, Tuning::REAL).run();
+        Simulation::salvaging(seed, false).run();
+    }
+}
+
+/// SETTLE-2. With compaction it failed only if those threads were slow.
+#[test]
+fn the_seed_that_met_an_update_with_two_dots() {
+    run_both_ways(&[230367]);
+}
+
 /// STORE-403.
 #[test]
 fn a_collected_row_stays_gone_if_a_salvage_gives_up_the_place_of_its_delete() {
-    for seed in [32090156, 32090372] {
-        Simulation::salvaging(seed, false).run();
-    }
+    run_both_ways(&[32090156, 32090372]);
 }
 
 /// STORE-405, STORE-406 and an attempt to fix SETTLE-2.
 #[test]
 fn other_seeds_with_salvages_that_once_failed() {
-    for seed in [44000014, 45000040, 46000373] {
-        Simulation::salvaging(seed, false).run();
-    }
+    run_both_ways(&[44000014, 45000040, 46000373]);
 }
 
 /// STORE-408.
 #[test]
 fn a_salvage_does_not_erase_the_late_update_of_a_moved_row() {
-    for seed in [43480757, 43480723] {
-        Simulation::salvaging(seed, false).run();
-    }
+    run_both_ways(&[43480757, 43480723]);
 }
 
 /// STORE-409.
 #[test]
 fn a_collected_row_does_not_come_back_from_a_salvage_with_a_stale_copy() {
-    Simulation::salvaging(43510724, false).run();
+    run_both_ways(&[43510724]);
 }
 
 /// WITNESS-4.
@@ -184,16 +196,12 @@ fn a_collected_row_that_is_back_under_a_new_dot_is_deleted_once_its_original_com
 /// SYNC-991 and STORE-407.
 #[test]
 fn seeds_that_once_stalled_a_tablet_or_marked_a_living_row() {
-    for seed in [44000125, 46000207, 45000348] {
-        Simulation::salvaging(seed, false).run();
-    }
+    run_both_ways(&[44000125, 46000207, 45000348]);
 }
 
 #[test]
 fn releases_end_a_full_depots_waits_for_several_salvaged_nodes() {
-    for seed in [44000056, 44000212] {
-        Simulation::salvaging(seed, false).run();
-    }
+    run_both_ways(&[44000056, 44000212]);
 }
 
 /// STORE-403, step by step. The mate is sent a live set since it is behind, and the depot is not behind.
