@@ -1,5 +1,5 @@
 """Whether an invite is older than a revocation does not depend on the depots' clocks."""
-from rig import case, errors, expected_failure, skewed
+from rig import case, errors, skewed
 from steps_sync import DEFECTS, founder
 
 INVITE, REVOKE = "SELECT siding.create_invite(ARRAY['1'])", "SELECT siding.revoke('tablet')"
@@ -38,7 +38,6 @@ def invite_after_a_revocation(f, lead):
     returns(f, tablet, second)
 
 
-@expected_failure
 @case("stuck", "SHUNT-11")
 def new_invite_lets_in_a_tablet_that_a_depot_with_a_fast_clock_has_revoked(f):
     invite_after_a_revocation(f, 120)
@@ -49,7 +48,6 @@ def new_invite_lets_in_a_tablet_that_another_depot_has_revoked(f):
     invite_after_a_revocation(f, 0)
 
 
-@expected_failure
 @case("stuck", "SHUNT-11")
 def new_invite_lets_in_a_tablet_that_was_revoked_before_the_depots_clock_was_put_right(f):
     _, second, tablet = depots_and_absent_tablet(f)
@@ -71,7 +69,6 @@ def invite_before_a_revocation(f, lead):
     f.expect(not tablet.rows("SELECT FROM defects WHERE id = 2"), "barred: an invite from before the revocation has let the tablet in")
 
 
-@expected_failure
 @case("hole", "SHUNT-12")
 def revocation_bars_an_earlier_invite_of_a_depot_with_a_fast_clock(f):
     invite_before_a_revocation(f, 120)

@@ -56,7 +56,6 @@ def wipe_after_a_try(f, invite_is_spare):
     is_wiped(f, tablet)
 
 
-@expected_failure
 @case("hole", "SHUNT-14")
 def wipe_reaches_a_tablet_that_was_refused_with_a_spare_invite(f):
     wipe_after_a_try(f, invite_is_spare=True)

@@ -21,6 +21,7 @@ mod full_names;
 mod grant;
 mod index;
 mod inline;
+mod labels;
 mod literals;
 mod materialized;
 mod meanings;

@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 use siding_store::{Dependency, NodeId, ScopeId};
 use siding_sync::{Authority, copies};
 
-pub(crate) use self::backups::{forget_backup, is_backup_a_loss, record_backup};
+pub(crate) use self::backups::{forget_backup, heads_in_backup, is_backup_a_loss, record_backup};
 pub(crate) use self::claim::Claim;
 pub(crate) use self::holes::keep_reviewing_holes;
 pub(crate) use self::post::{Mailbox, hear};
@@ -147,6 +147,11 @@ impl<'a> Safety<'a> {
         }
         if let Some(risk) = self.risk_to(claim)? {
             return Ok(Some(risk));
+        }
+        for page in claim.archived_pages() {
+            if self.risk_to_pages(std::slice::from_ref(page))? == Some(Risk::OnNoDepot) {
+                return Ok(Some(Risk::OnNoDepot));
+            }
         }
         if !node.in_doubt()?.is_empty() {
             return Ok(Some(Risk::InDoubt));

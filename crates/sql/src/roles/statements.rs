@@ -2,13 +2,13 @@
 
 use siding_syntax::ast::{self, RoleOptions};
 use siding_tables::rights::{
-    Attribute, BUILT_IN_ROLES, DATABASE_OWNER, Fact, Hold, READ_ALL_DATA, RoleId, Subject, Topic,
-    Value, is_fleets_role, is_own_role,
+    Attribute, BUILT_IN_ROLES, DATABASE_OWNER, Fact, Hold, READ_ALL_DATA, Rights, RoleId, Subject,
+    Topic, Value, is_fleets_role, is_own_role,
 };
 use siding_values::{Error, Result, Type, bail, error};
 
 use super::{is_member, needs_feature, undefined_role};
-use crate::logins::{Secret, Verifier, free_id};
+use crate::logins::{Secret, Verifier, free_id, is_kept_off_depots};
 use crate::runner::Runner;
 
 fn fact(role: RoleId, topic: Topic, value: Value) -> Fact {
@@ -17,6 +17,14 @@ fn fact(role: RoleId, topic: Topic, value: Value) -> Fact {
         topic,
         value,
     }
+}
+
+fn member_of(member: RoleId, group: RoleId, hold: Hold) -> Fact {
+    fact(
+        member,
+        Topic::MemberOf(group),
+        Value::Held { hold, rank: 0 },
+    )
 }
 
 fn attributes(options: &RoleOptions) -> [(Attribute, Option<bool>); 7] {
@@ -65,14 +73,16 @@ impl Runner {
 
     fn set_attribute(&self, role: RoleId, attribute: Attribute, has: bool) -> Result<()> {
         let is_so = self.rights().has(role, attribute) == has;
-        let value = Value::Allowed(has);
-        self.state_again(fact(role, Topic::Attribute(attribute), value), is_so)
+        let fact = fact(role, Topic::Attribute(attribute), Value::Allowed(has));
+        match has {
+            true => self.give_again(fact, is_so),
+            false => self.state_again(fact, is_so),
+        }
     }
 
     fn set_membership(&self, member: RoleId, group: RoleId, hold: Hold) -> Result<()> {
         let is_so = self.membership(member, group) == hold;
-        let value = Value::Held { hold, rank: 0 };
-        self.state_again(fact(member, Topic::MemberOf(group), value), is_so)
+        self.state_again(member_of(member, group, hold), is_so)
     }
 
     fn membership(&self, member: RoleId, group: RoleId) -> Hold {
@@ -87,7 +97,7 @@ impl Runner {
         }
         self.check_own_code("change roles")?;
         let rights = self.rights();
-        let is_fleets = rights.is_enabled() && self.transaction.require_full_depot().is_ok();
+        let is_fleets = self.may_state_for_fleet();
         match rights.role_named(name) {
             _ if name.starts_with("pg_") => {
                 bail!(RESERVED_NAME, "role name \"{name}\" is reserved")
@@ -137,6 +147,9 @@ impl Runner {
         };
         if *options != only_password || role != self.authority().role {
             self.check_may_manage(role, "alter")?;
+        }
+        if self.rights().has(role, Attribute::Replication) {
+            self.check_superuser("alter replication roles")?;
         }
         if superusers_options(options).iter().any(Option::is_some) {
             self.check_superuser("change that attribute")?;
@@ -207,7 +220,7 @@ impl Runner {
         for (name, value) in settings {
             let setting = fact(role, Topic::Setting(name), Value::Text(value));
             let is_so = rights.value(setting.subject, &setting.topic) == Some(&setting.value);
-            self.state_again(setting, is_so)?;
+            self.give_again(setting, is_so)?;
         }
         Ok(())
     }
@@ -318,7 +331,10 @@ impl Runner {
                 "role \"{member_name}\" is already a member of role \"{name}\""
             ));
         }
-        self.set_membership(member, group, new)
+        let before = self.rights();
+        self.give_again(member_of(member, group, new), new == old)?;
+        self.tell_of_roles_kept_off_depots(&before);
+        Ok(())
     }
 
     fn revoke_role(
@@ -365,7 +381,22 @@ impl Runner {
             );
             return Err(error.with_hint("Drop it, and create it again on a full depot."));
         }
-        self.set_attribute(role, Attribute::OnTablets, is_allowed)
+        self.set_attribute(role, Attribute::OnTablets, is_allowed)?;
+        self.tell_of_roles_kept_off_depots(&rights);
+        Ok(())
+    }
+
+    /// Names those for which that was not so `before`.
+    fn tell_of_roles_kept_off_depots(&self, before: &Rights) {
+        let rights = self.rights();
+        for (role, name) in rights.roles() {
+            if is_kept_off_depots(&rights, role) && !is_kept_off_depots(before, role) {
+                self.notice(error!(
+                    SUCCESSFUL_COMPLETION,
+                    "role \"{name}\" now logs in only on tablets, since its password would open every table on a depot"
+                ));
+            }
+        }
     }
 
     /// Fails if `role` or one of its members is allowed on tablets.

@@ -278,8 +278,12 @@ impl Host for Runner {
         self.applies(firing)
     }
 
-    fn within_action(&self, act: Box<dyn FnOnce() -> Result<()> + '_>) -> Result<()> {
-        self.triggers.within_action(act)
+    fn within_action(&self, table: Oid, act: Box<dyn FnOnce() -> Result<()> + '_>) -> Result<()> {
+        let act = || self.triggers.within_action(act);
+        match self.owner_for_triggers(table) {
+            Some(owner) => self.as_owner(owner, act),
+            None => act(),
+        }
     }
 
     fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>> {

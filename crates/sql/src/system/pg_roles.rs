@@ -53,7 +53,7 @@ impl Reader<'_> {
     /// that the dump can name is a superuser.
     pub(super) fn is_dumped_without_owner(&self, object: Oid) -> bool {
         let rights = &self.rights;
-        if !self.runner.values().is_dumping() || !rights.is_enabled() {
+        if !self.runner.values().is_dumping() {
             return false;
         }
         match (rights.stated_owner(object), self.catalog.function(object)) {
@@ -62,7 +62,11 @@ impl Reader<'_> {
             (None, Some(function)) => {
                 let name = function.routine.owner.as_ref();
                 let named = name.and_then(|it| rights.role_named(it));
-                named.is_none_or(|it| rights.has(it, Attribute::Superuser))
+                // Until the feature is enabled, no owner is recorded even for a superuser's own.
+                let is_due_to_lend = || {
+                    !rights.is_enabled() && self.runner.is_own_function(function).unwrap_or(false)
+                };
+                named.is_none_or(|it| rights.has(it, Attribute::Superuser) && !is_due_to_lend())
             }
             (None, None) => false,
         }
@@ -139,7 +143,7 @@ impl Reader<'_> {
                     rolinherit: self.rights.has(role, Attribute::Inherit), rolcreaterole: has(Attribute::CreateRole),
                     rolcreatedb: has(Attribute::CreateDatabase), rolcanlogin: can_login,
                     rolreplication: has(Attribute::Replication),
-                    rolbypassrls: has(Attribute::BypassRowSecurity) || has(Attribute::Unbound),
+                    rolbypassrls: has(Attribute::BypassRowSecurity),
                     rolconnlimit: limit.filter(|it| *it != i64::MAX).unwrap_or(-1),
                     rolpassword: password, rolvaliduntil: until,
                 );
@@ -149,7 +153,7 @@ impl Reader<'_> {
                 row!(rows,
                     usename: role_name, usesysid: role, usecreatedb: has(Attribute::CreateDatabase),
                     usesuper: has(Attribute::Superuser), userepl: has(Attribute::Replication),
-                    usebypassrls: has(Attribute::BypassRowSecurity) || has(Attribute::Unbound),
+                    usebypassrls: has(Attribute::BypassRowSecurity),
                     passwd: password, valuntil: until, useconfig: settings,
                 );
             }
