@@ -12,4 +12,4 @@ Found by an independent model-run test of sync.
 
 **Cost.** Behind such a depot, the file is owed until a full keeper is in reach.
 
-**What is left.** No node knows another's setting. A full depot with no history still signs without the bytes. And two keepers with no history that have signed for a live row free the file at its delete, even if the head office has yet to fetch it.
+**What is left.** No node knows another's setting. A full depot with no history still signs without the bytes (`head_office_gets_a_deleted_photograph_that_full_depots_with_no_history_have_signed_for`, expected to fail). And two keepers with no history that have signed for a live row free the file at its delete, even if the head office has yet to fetch it.

@@ -10,11 +10,12 @@ import threading
 import time
 
 from rig import LAN, Profile, answer, case, errors, now, until
+from steps_ageing import RULES, SCHEMA, Calendar, work
 from steps_backlogs import BACKLOG, CRAWLING, FILLER
 from steps_photos import ATTACH, SCOPE, TABLE, digest, read, set_mode, take
 from steps_region import regional, tablet_of
 from steps_store import overwrite, salvage, segments
-from steps_sync import listening
+from steps_sync import back_up, leave, listening
 
 SIZE = 150_000
 LINKS = [Profile(0.5, 200, 0), Profile(1, 60, 0)]
@@ -117,6 +118,24 @@ def narrowed_depot(run):
     return tablet, lambda: None
 
 
+def replaced_depot(run):
+    """The old depot is revoked as soon as it agrees, and destroyed. The tablet may or may not have reached it."""
+    old = run.add_depot((run.region,))
+    tablet = run.add_tablet([old, run.second])
+    run.f.settle()
+    tablet.links["second"].cut()
+    tablet.links[old.name].heal(run.rng.choice(LINKS))
+    run.write(tablet)
+    time.sleep(run.rng.uniform(0, 2))
+    run.f.require(until(lambda: run.office.state(f"SELECT siding.revoke('{old.name}')") is None, PATIENCE), "set-up: the depot is not revoked")
+    run.destroy(old)
+    run.returns(tablet)
+    # Until it has heard, it knows only what the depot once had.
+    is_revoked = f"SELECT bool_or(shut_out IS NOT NULL) FROM siding.nodes WHERE name = '{old.name}'"
+    run.f.require(until(lambda: tablet.one(is_revoked), PATIENCE), "set-up: the tablet has not heard")
+    return tablet, lambda: None
+
+
 def deleted_row_of_an_unsent_photograph(run):
     tablet = run.add_tablet([run.rng.choice([run.office, run.second])])
     set_mode(tablet, "rows")
@@ -169,7 +188,7 @@ def damaged_depot(run):
     return tablet, lambda: None
 
 
-OWN_WORK = reassignment_and_distrust, narrowed_depot, deleted_row_of_an_unsent_photograph, damaged_depot
+OWN_WORK = reassignment_and_distrust, narrowed_depot, replaced_depot, deleted_row_of_an_unsent_photograph, damaged_depot
 
 
 @case("loss", "VAULT-1")
@@ -229,3 +248,51 @@ def strict_tablets_are_destroyed_while_their_depot_loses_the_scope(f):
             return len(run.missing_on(run.office)) - sum(depot.one(f"SELECT count(*) FROM siding.{it}") for it in ("in_doubt", "interrupted_commits"))
         f.expect(until(lambda: uncovered() <= 0, 15, 0.3), f"durable: {uncovered()} of {len(confirmed)} confirmed rows are nowhere")
         run.destroy(depot)
+
+
+@case("loss", "GRANT-8")
+def tablets_with_late_edits_are_destroyed_while_periods_are_dropped(f):
+    """Each was given up for lost, and joins again at its regional depot while the head office is down. Each goes by another answer."""
+    rng, clock = random.Random(f"{f.opts.seed} ageing"), Calendar(f)
+    office = clock.office(*SCHEMA, *RULES, f"SELECT siding.set_depot_retention(interval '{rng.randint(0, 4)} weeks')")
+    east = clock.add("east", [office], (3, 4), is_depot=True)
+    answers = {
+        "safe": lambda tablet: tablet.one("SELECT siding.is_safe()"),
+        "reached": lambda tablet: tablet.one("SELECT siding.reached_depot()"),
+        "delivered": lambda tablet: office.proc.poll() is None and office.one(
+            "SELECT bool_or(delivered_through > %s) FROM siding.nodes WHERE name = 'delivered' AND shut_out IS NULL", [written]),
+    }
+    tablets = {key: clock.add(name, [east], (3,)) for key, name in enumerate(rng.sample(sorted(answers), 3))}
+    office.run([work(key) for key in tablets])
+    f.settle()
+    for key, tablet in tablets.items():
+        leave(tablet, east)
+        tablet.rows("UPDATE visits SET note = 'late' WHERE id = %s", [key])
+        written = tablet.one("SELECT now()")
+        office.rows("SELECT siding.revoke(%s)", [tablet.name])
+    for _ in range(2):
+        clock.pass_days(rng.randint(35, 42))
+        clock.age(office, east)
+    office.stop()
+    for tablet in tablets.values():
+        tablet.invite = east.one("SELECT siding.create_invite(ARRAY['3'])")
+        tablet.heal(), tablet.stop(), tablet.start()
+
+    def destroy_those_that_may_be():
+        for key, tablet in list(tablets.items()):
+            if answers[tablet.name](tablet):
+                tablets.pop(key).kill()
+        return not tablets
+    until(destroy_those_that_may_be, rng.uniform(5, 8), 0.05)
+    # The office hears of them only through their depot at first.
+    for tablet in tablets.values():
+        tablet.cut()
+    office.start()
+    east.rows("SELECT siding.sync_now()")
+    until(destroy_those_that_may_be, rng.uniform(6, 8), 0.05)
+    for tablet in tablets.values():
+        tablet.heal()
+        tablet.rows("SELECT siding.sync_now()")
+    f.require(until(lambda: back_up(f, office) or destroy_those_that_may_be(), PATIENCE, 1), f"answers: {[(it.name, errors(it)) for it in tablets.values()]}")
+    until(lambda: office.one("SELECT count(note) FROM visits") == 3, 15)
+    f.expect((kept := office.one("SELECT count(note) FROM visits")) == 3, f"no-loss: the office has {kept} of 3 late edits")

@@ -1,7 +1,7 @@
 """Attachments whose only copy is on a node that did not write them, or whose row is deleted."""
 import time
 
-from rig import Profile, case, errors, until
+from rig import Profile, case, errors, expected_failure, until
 from steps_crews import says_safe
 from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, digest, read, set_mode, take
 from steps_sync import behind, comes_to, founder, listening, regional_depot
@@ -66,3 +66,31 @@ def head_office_gets_a_deleted_photograph_that_keepers_with_no_history_have_sign
 @case("held")
 def head_office_gets_a_deleted_photograph_that_keepers_with_a_history_have_signed_for(f):
     undo_after_a_wipe(f, PROMPT)
+
+
+@expected_failure
+@case("loss", "CREW-3")
+def head_office_gets_a_deleted_photograph_that_full_depots_with_no_history_have_signed_for(f):
+    """The head office is down while the tablet delivers."""
+    office = founder(f, TABLE, SCOPE, ATTACH, name="office", flags=PROMPT)
+    second = f.add("second", [office], flags=FORGETFUL)
+    f.add("third", [office, second], flags=FORGETFUL)
+    tablet = behind(f, "tablet", office, second, (1,))
+    f.settle()
+    set_mode(tablet, "rows")
+    take(tablet, [1])
+    comes_to(f, "set-up", office, "SELECT id FROM photos", [("1",)])
+    office.rows("DELETE FROM photos")
+    comes_to(f, "set-up", tablet, "SELECT id FROM photos", [])
+    # It forgets that it wanted the file.
+    second.stop()
+    second.start()
+    f.sync()
+    office.stop()
+    set_mode(tablet, "all")
+    if until(lambda: says_safe(tablet), 20):
+        tablet.kill()
+    time.sleep(8)
+    office.start()
+    office.rows("SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE operation = 'delete'")
+    f.expect(until(lambda: read(office, 1) == digest(1), 15, 1), f"undo: the row is back, and its photograph reads {read(office, 1)}")
