@@ -10,8 +10,7 @@
 //! net/scrubbed             when the store was last checked and mended    SystemTime
 //! net/backed-up            whether a backup of this node has been made   bool
 //! net/backup/ | scope      the heads that its latest backup has          backups::BackupHeads
-//! net/backup-heeds-holes   whether those leave out scopes with holes     bool
-//! net/backup-lacks         the values that it lacks as lost for good     Vec<(BlobId, Dependency)>
+//! net/backup-gaps          what it lacks behind those                    backups::Gaps
 //! net/word                 to whom this depot has said that it may go    Option<retirement::Promise>
 //! net/mode                 how much this node syncs                      SyncMode
 //! net/too-old              a depot's word that it must be upgraded       Option<releases::Verdict>
@@ -42,8 +41,7 @@ pub(crate) const SCRUBBED: &[u8] = b"net/scrubbed";
 pub(crate) const BACKLOGS: &[u8] = b"net/backlog/";
 pub(crate) const BACKED_UP: &[u8] = b"net/backed-up";
 pub(crate) const BACKUP_HEADS: &[u8] = b"net/backup/";
-pub(crate) const BACKUP_HEEDS_HOLES: &[u8] = b"net/backup-heeds-holes";
-pub(crate) const BACKUP_LACKS: &[u8] = b"net/backup-lacks";
+pub(crate) const BACKUP_GAPS: &[u8] = b"net/backup-gaps";
 pub(crate) const WORD: &[u8] = b"net/word";
 pub(crate) const SYNC_MODE: &[u8] = b"net/mode";
 pub(crate) const EXCUSED_TIMES: &[u8] = b"net/excused-times";

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use siding_members::Level;
-use siding_store::{NodeId, ScopeId};
+use siding_store::{BlobId, NodeId, ScopeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum OfficeNotice {
@@ -22,9 +22,10 @@ pub enum OfficeNotice {
     AskForClock,
     /// The sender's clock in microseconds, plus all that it knows it to have been set back.
     Clock(i64),
-    /// Asks for one [`OfficeNotice::Delivered`], once the receiver owes nothing that it has committed until now.
-    AskIfDelivered,
-    Delivered,
+    /// Asks what the receiver owes of all that it has committed until now. The number rises with each question.
+    AskWhatIsOwed(i64),
+    /// Of what that question was about, it owes no row, and only these files. Unless there are none, another follows once that is so.
+    Owes(i64, Vec<BlobId>),
 }
 
 impl OfficeNotice {
@@ -37,7 +38,7 @@ impl OfficeNotice {
             | Self::CutOff(_)
             | Self::AskForClock
             | Self::Clock(_) => Level::SECOND,
-            Self::AskIfDelivered | Self::Delivered => Level::THIRD,
+            Self::AskWhatIsOwed(_) | Self::Owes(..) => Level::THIRD,
         }
     }
 }

@@ -17,11 +17,11 @@ use crate::control::Answer;
 #[derive(Default)]
 pub struct LatestBackup(Mutex<u64>);
 
-/// Writes a backup, or a seed with these scopes.
+/// Writes a backup, or a seed with these scopes. With a `latest`, it is to take that one's place.
 pub fn answer(
     database: &Database,
     network: &Network,
-    latest: &LatestBackup,
+    latest: Option<&LatestBackup>,
     seed: Option<Vec<String>>,
     has_blobs_apart: bool,
     answer: Answer,
@@ -52,13 +52,16 @@ pub fn answer(
         let progress = &mut |done, total| answer.progress(done, total);
         let saved = siding_backup::save(store, &name, contents, answer, values, progress)?;
         // Other nodes let go of what the latest backup has, so the next must have all of that.
-        let mut latest = is_backup.then(|| latest.0.lock());
+        let mut latest = latest.map(|it| it.0.lock());
         if let Some(latest) = &latest {
             ensure!(
                 **latest <= saved.snapshot.sequence(),
                 "another backup of this node began after this one and has finished, so this one would lack some of its rows \
                  and is not kept; keep the other, or run the command again"
             );
+        }
+        // One into a pipe too, since whoever reads that may then replace an earlier one.
+        if is_backup {
             ensure!(
                 !network.is_backup_a_loss(&saved.snapshot)?,
                 "this node has lost rows to damage that its latest backup has, perhaps as the only copy, so no backup takes \

@@ -38,6 +38,9 @@ pub enum Request {
     Backup {
         /// Whether large values are sent apart from the output.
         has_blobs_apart: bool,
+        /// Whether it goes to standard output, and so will not be the latest.
+        #[serde(default)]
+        is_piped: bool,
     },
     Seed {
         scopes: Vec<String>,

@@ -137,16 +137,20 @@ fn take_commands(
         Request::Status { selection, json } => {
             Ok(answer.write_all(watcher.print(&selection, json).as_bytes())?)
         }
-        Request::Backup { has_blobs_apart } => {
+        Request::Backup {
+            has_blobs_apart,
+            is_piped,
+        } => {
+            let latest = (!is_piped).then_some(&latest);
             database.prepare_backup();
-            backup::answer(&database, &network, &latest, None, has_blobs_apart, answer)
+            backup::answer(&database, &network, latest, None, has_blobs_apart, answer)
         }
         Request::SkipAbsentPeers => {
             network.skip_absent_peers();
             Ok(())
         }
         Request::Seed { scopes } => {
-            backup::answer(&database, &network, &latest, Some(scopes), false, answer)
+            backup::answer(&database, &network, None, Some(scopes), false, answer)
         }
     };
     let listening = control::listen(&folder, Arc::new(answer));

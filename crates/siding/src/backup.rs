@@ -81,8 +81,12 @@ pub struct Restore {
 
 impl Backup {
     pub fn run(&self) -> Result<()> {
-        let has_blobs_apart = !self.one_file && self.target.file != Path::new("-");
-        self.target.fetch(&Request::Backup { has_blobs_apart })
+        let is_piped = self.target.file == Path::new("-");
+        let has_blobs_apart = !self.one_file && !is_piped;
+        self.target.fetch(&Request::Backup {
+            has_blobs_apart,
+            is_piped,
+        })
     }
 }
 

@@ -272,7 +272,7 @@ pub(crate) fn next_run_if_current(store: &Store) -> Result<Option<Run>> {
 /// For a store that was restored from a backup of a running node. That run went on after the backup, so the next start
 /// is given its number, by which the peers that met it know that this folder is old.
 pub fn note_restored(store: &Store) -> Result<()> {
-    super::safety::forget_backup(store)?;
+    super::safety::record_restore(store)?;
     local::write(store, local::RESTORED_AT, &now(store))?;
     local::write(store, local::FROM_BACKUP, &true)?;
     let saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();

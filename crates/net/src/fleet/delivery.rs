@@ -23,6 +23,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use siding_members::Member;
 use siding_store::{
     FleetId, NodeId, Reached, ScopeId, ScopeSet, Seq, Snapshot, Unsynced, WriterId,
 };
@@ -171,10 +172,15 @@ impl Node {
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
         self.note_departures();
         self.forget_former_holders();
-        // The depot that has lost them has kept its heads, and may have passed those on to any other.
-        let is_damaged_depot = |node| node != self.id && self.is_depot(node);
-        let lost = (self.store.snapshot()).has_writes_lost_by(&is_damaged_depot, self.id);
-        let counts_depots = lost.is_ok_and(|it| !it);
+        let was_depot =
+            |node| node != self.id && self.authority.member(node).is_some_and(|it| it.was_depot());
+        let lost = (self.store.snapshot()).holders_of_lost_writes(&was_depot, self.id);
+        let has_the_lost_writes = |depot: &Member| {
+            lost.as_ref().is_ok_and(|lost| {
+                let mut held = lost.iter().filter(|it| depot.holdings.contains(*it.0));
+                held.all(|(_, holders)| holders.contains(&depot.node))
+            })
+        };
         self.store.unsynced_in(&|peer| {
             if self.authority.has_left(&peer) {
                 self.note_departure(peer);
@@ -183,7 +189,7 @@ impl Node {
             // Whoever took a scope over from it may be lost by now, and so has to speak for itself.
             let member = self.authority.member(peer)?;
             let counts = match self.is_depot(peer) {
-                true => counts_depots,
+                true => has_the_lost_writes(&member),
                 false => reached == Reached::Peer,
             };
             counts.then(|| member.holdings.clone())

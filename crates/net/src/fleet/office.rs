@@ -134,8 +134,8 @@ pub(crate) async fn hear(
             lane.marks.hear_question(with_attachments)
         }
         OfficeNotice::Marks(marks) => lane.marks.hear_answer(marks),
-        OfficeNotice::AskIfDelivered => lane.authors_word.hear_question(),
-        OfficeNotice::Delivered => lane.authors_word.hear_answer(),
+        OfficeNotice::AskWhatIsOwed(at) => lane.authors_word.hear_question(at),
+        OfficeNotice::Owes(at, files) => lane.authors_word.hear_answer(at, files),
         OfficeNotice::AskForClock => lane.witnesses.hear_question(),
         OfficeNotice::Clock(reading) => lane.witnesses.hear_answer(reading),
         OfficeNotice::EventSums(sums) => lane.events.hear_sums(sums),

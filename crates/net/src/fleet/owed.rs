@@ -6,7 +6,7 @@
 
 use std::time::Instant;
 
-use siding_store::{Reached, Unsynced};
+use siding_store::{BlobId, Reached, Unsynced};
 use siding_sync::blobs::Undelivered;
 
 use crate::Result;
@@ -27,14 +27,6 @@ impl Owed {
                 .is_some_and(|it| it.oldest_commit <= commit)
     }
 
-    /// The same but for the attachments whose bytes this node has lost. Nothing is gained by waiting for those.
-    pub(crate) fn can_still_send_any_through(&self, commit: u64) -> bool {
-        self.has_rows_through(commit)
-            || self
-                .attachments
-                .is_some_and(|it| it.oldest_commit_here <= commit)
-    }
-
     fn has_rows_through(&self, commit: u64) -> bool {
         self.rows.is_some_and(|it| it.oldest_number <= commit)
     }
@@ -50,6 +42,22 @@ impl Node {
             rows: self.unsynced(reached),
             attachments: self.undelivered()?,
         })
+    }
+
+    /// The files that it owes of the commit with this number and of earlier ones. `None` while it owes rows of those too.
+    pub(crate) fn files_owed_through(
+        &self,
+        commit: u64,
+        reached: Reached,
+    ) -> Result<Option<Vec<BlobId>>> {
+        let owed = self.owed(reached)?;
+        if owed.has_rows_through(commit) {
+            return Ok(None);
+        }
+        let files = owed
+            .attachments
+            .map(|_| self.replica.blobs().undelivered_through(commit));
+        Ok(Some(files.unwrap_or_default()))
     }
 
     pub(crate) fn undelivered(&self) -> Result<Option<Undelivered>> {

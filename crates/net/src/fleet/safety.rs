@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 use siding_store::{Dependency, NodeId, ScopeId};
 use siding_sync::{Authority, copies};
 
-pub(crate) use self::backups::{forget_backup, heads_in_backup, is_backup_a_loss, record_backup};
+pub(crate) use self::backups::{heads_in_backup, is_backup_a_loss, record_backup, record_restore};
 pub(crate) use self::claim::Claim;
 pub(crate) use self::holes::keep_reviewing_holes;
 pub(crate) use self::post::{Mailbox, hear};

@@ -39,7 +39,8 @@ struct Report {
     node: NodeId,
     /// The number of the database that it speaks of.
     replacement: u64,
-    /// Those at which it has an item. Only a node that has been salvaged says so, since only such a node takes places off the list.
+    /// Those at which it has an item. A node that has been salvaged says so, since it takes places off the list. So does a depot
+    /// that has listed ones, so that their authors can count on it.
     present: DotSet,
     /// Those at which it has had one, and has none now.
     overwritten: DotSet,
@@ -100,23 +101,31 @@ impl Snapshot {
         Ok(self.covered_part(&self.lost_writes(is_member)?)?.scopes())
     }
 
-    /// Whether this snapshot has writes of `author` that one of the `damaged` nodes has lost, and still lists.
-    pub fn has_writes_lost_by(
+    /// The scopes in which this snapshot has writes of `author` that are listed as lost by one of the `damaged` nodes. Any node may
+    /// have taken its heads from that one, so with each scope come the nodes that say they have those writes.
+    pub fn holders_of_lost_writes(
         &self,
         damaged: &dyn Fn(NodeId) -> bool,
         author: NodeId,
-    ) -> Result<bool> {
+    ) -> Result<BTreeMap<ScopeId, BTreeSet<NodeId>>> {
+        let mut holders = BTreeMap::new();
         if !self.has_had_losses() {
-            return Ok(false);
+            return Ok(holders);
         }
         let listed = self.listed_places(damaged)?;
-        let present = without(&listed, &self.vacant_part(&listed)?);
-        for ((scope, writer), ..) in present.spans().ranges() {
-            if (self.head(scope, writer)?).is_some_and(|head| head.origin.node == author) {
-                return Ok(true);
+        let mut here = without(&listed, &self.vacant_part(&listed)?);
+        for (lane @ (scope, writer), from, to) in here.spans().ranges() {
+            if (self.head(scope, writer)?).is_none_or(|head| head.origin.node != author) {
+                here.remove_range(lane, from, to);
             }
         }
-        Ok(false)
+        for scope in here.scopes() {
+            let (wanted, mut reports) = (here.part_in(scope, usize::MAX), self.reports(scope)?);
+            reports
+                .retain(|it| without(&without(&wanted, &it.present), &it.overwritten).is_empty());
+            holders.insert(scope, reports.iter().map(|it| it.node).collect());
+        }
+        Ok(holders)
     }
 
     /// Whether any node of the fleet has ever lost a write to damage.
@@ -226,7 +235,8 @@ impl Store {
                 let gone = without(&filled, &present);
                 report.overwritten.insert_all(&common(&awaited, &gone));
             }
-            if replacement != 0 || told.is_some_and(|it| !it.present.is_empty()) {
+            let has_listed = is_depot && !common(&present, &listed).is_empty();
+            if replacement != 0 || has_listed || told.is_some_and(|it| !it.present.is_empty()) {
                 report.present = present;
             }
             let is_empty = report.present.is_empty() && report.overwritten.is_empty();

@@ -1,80 +1,164 @@
-//! No node is [marked](super::marks) without its own word that it [owes](crate::fleet::owed) nothing from before that time.
+//! No node is [marked](super::marks) without its own word on what it [owes](crate::fleet::owed) from before that time.
 //!
 //! A probe proves only what the session carries. It says nothing of work in a scope or a period that either side has lost, or
 //! of an attachment whose row is gone. Only the author knows of those.
+//!
+//! The author answers once it owes no row, and names the files that it still owes. The mark then waits until each of those is here,
+//! or is named no more. So the author may leave the moment that its last file has crossed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use siding_members::Level;
-use siding_store::Reached;
+use siding_store::{BlobId, Reached, ScopeSet};
 use siding_transport::timer;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
+use super::ledger::Moment;
 use crate::node::Node;
-use crate::office_notices::OfficeNotice;
+use crate::office_notices::{OfficeNotice, Part};
 use crate::peer::connection::{Connection, Ending};
 
 /// How soon an author that owes something looks again, at first and at most. A receipt raises no signal.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// How often the asker looks whether the files have come.
+const FILES_INTERVAL: Duration = Duration::from_secs(2);
+/// So many fit in a notice. An author that owes more answers later.
+const FILES_MAX: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct Lane {
-    is_asked: watch::Sender<bool>,
-    is_answered: watch::Sender<bool>,
+    question: watch::Sender<Option<Moment>>,
+    /// The peer's latest answer.
+    answer: watch::Sender<Option<(Moment, BTreeSet<BlobId>)>>,
+    /// The oldest and the newest, so that a steady stream of files holds up neither.
+    waiting: Mutex<Vec<WaitingMark>>,
+    has_news: Notify,
+}
+
+struct WaitingMark {
+    at: Moment,
+    fetched: ScopeSet,
+    files: BTreeSet<BlobId>,
 }
 
 impl Lane {
-    pub(super) fn hear_question(&self) {
-        self.is_asked.send_replace(true);
+    pub(super) fn hear_question(&self, at: Moment) {
+        self.question.send_replace(Some(at));
     }
 
-    pub(super) fn hear_answer(&self) {
-        self.is_answered.send_replace(true);
+    pub(super) fn hear_answer(&self, at: Moment, files: Vec<BlobId>) {
+        self.answer
+            .send_replace(Some((at, files.into_iter().collect())));
+        self.has_news.notify_one();
     }
 }
 
-/// Waits for the peer's word about all that it has committed so far, and tells whether it may be marked. One call at a time.
-pub(super) async fn obtain(node: &Node, connection: &Connection) -> bool {
+/// Marks the peer, whose rows in the `fetched` scopes are here up to the time `at`, as soon as its word allows. One call at a time.
+pub(super) async fn mark(node: &Node, connection: &Connection, at: Moment, fetched: ScopeSet) {
     let Some(author) = node.authority.member(connection.peer) else {
-        return false;
+        return;
     };
     // Every session with a full depot carries all that the asker holds, and it keeps what it writes.
-    if node.holds_everything(author.node) {
-        return true;
-    }
-    if connection.agreement.level < Level::THIRD {
-        // It gives no word, and once it is distrusted it cannot hand over what it wrote in a scope that it has lost.
-        return !author.has_lapsed(0) || author.ever_held == author.lasting;
+    let is_full_depot = node.holds_everything(author.node);
+    if is_full_depot || connection.agreement.level < Level::THIRD {
+        // An earlier release gives no word, and once it is distrusted it cannot hand over what it wrote in a scope that it has lost.
+        if is_full_depot || !author.has_lapsed(0) || author.ever_held == author.lasting {
+            node.take_in_marks([(author.node, Part::AllRows, at)], &fetched);
+        }
+        return;
     }
     let lane = &connection.office.authors_word;
-    lane.is_answered.send_replace(false);
-    connection.office.send(OfficeNotice::AskIfDelivered).await;
-    _ = lane.is_answered.subscribe().wait_for(|it| *it).await;
-    true
+    let mut answers = lane.answer.subscribe();
+    connection
+        .office
+        .send(OfficeNotice::AskWhatIsOwed(at))
+        .await;
+    let answer = answers.wait_for(|it| it.as_ref().is_some_and(|it| it.0 == at));
+    let Some((_, files)) = answer.await.ok().and_then(|it| it.clone()) else {
+        return;
+    };
+    let mut waiting = lane.waiting.lock();
+    waiting.truncate(1);
+    waiting.push(WaitingMark { at, fetched, files });
+    drop(waiting);
+    take_in_due_marks(node, connection);
+    lane.has_news.notify_one();
 }
 
-/// The author's part.
+fn take_in_due_marks(node: &Node, connection: &Connection) {
+    let lane = &connection.office.authors_word;
+    let latest = lane.answer.borrow().clone();
+    let is_due = |mark: &mut WaitingMark| {
+        let later = latest.as_ref().filter(|it| it.0 >= mark.at);
+        let is_named = |id| later.is_none_or(|(_, files)| files.contains(id));
+        mark.files
+            .iter()
+            .all(|id| !is_named(id) || node.store.blobs().has(id))
+    };
+    let due = Vec::from_iter(lane.waiting.lock().extract_if(.., is_due));
+    for mark in due {
+        node.take_in_marks([(connection.peer, Part::AllRows, mark.at)], &mark.fetched);
+    }
+}
+
+/// Looks after the marks that wait for files, and a last time when the connection ends.
+pub(super) async fn follow_files(node: &Node, connection: &Connection) -> Ending {
+    struct LastLook<'a>(&'a Node, &'a Connection);
+    impl Drop for LastLook<'_> {
+        fn drop(&mut self) {
+            take_in_due_marks(self.0, self.1);
+        }
+    }
+    let (lane, _last_look) = (&connection.office.authors_word, LastLook(node, connection));
+    loop {
+        if lane.waiting.lock().is_empty() {
+            lane.has_news.notified().await;
+        } else {
+            _ = timer::timeout(FILES_INTERVAL, lane.has_news.notified()).await;
+        }
+        take_in_due_marks(node, connection);
+    }
+}
+
+/// The author's part. A new question takes the place of the last.
 pub(super) async fn answer(node: &Arc<Node>, connection: &Connection) -> Ending {
     let lane = &connection.office.authors_word;
+    let mut questions = lane.question.subscribe();
     loop {
-        _ = lane.is_asked.subscribe().wait_for(|it| *it).await;
-        lane.is_asked.send_replace(false);
-        let (last, mut pause) = (node.store.last_commit(), FIRST_PAUSE);
+        _ = questions.wait_for(Option::is_some).await;
+        let Some(at) = lane.question.send_replace(None) else {
+            continue;
+        };
+        let last = node.store.last_commit();
         // A mate's mark only travels with the rows, which it may take to a depot long after this node has left.
         let reached = match node.is_depot(connection.peer) {
             true => Reached::Depot,
             false => Reached::Peer,
         };
+        let (mut pause, mut has_answered) = (FIRST_PAUSE, false);
         loop {
-            let owed = node.blocking(move |node| node.owed(reached)).await;
-            if owed.is_ok_and(|it| !it.can_still_send_any_through(last)) {
+            let owed = node.blocking(move |node| node.files_owed_through(last, reached));
+            if let Ok(Some(files)) = owed.await {
+                let is_done = files.is_empty();
+                if is_done || (!has_answered && files.len() <= FILES_MAX) {
+                    connection.office.send(OfficeNotice::Owes(at, files)).await;
+                    has_answered = true;
+                }
+                if is_done {
+                    break;
+                }
+            }
+            if timer::timeout(pause, questions.wait_for(Option::is_some))
+                .await
+                .is_ok()
+            {
                 break;
             }
-            timer::sleep(pause).await;
             pause = LONGEST_PAUSE.min(pause * 3 / 2);
         }
-        connection.office.send(OfficeNotice::Delivered).await;
     }
 }

@@ -93,6 +93,7 @@ pub(super) async fn gather(node: &Node, connection: &Connection) -> Ending {
     let turn = tokio::sync::Mutex::new(());
     tokio::select! {
         ending = mark_peer(node, connection, &turn) => ending,
+        ending = authors_word::follow_files(node, connection) => ending,
         ending = mark_others(node, connection, &turn) => ending,
     }
 }
@@ -139,9 +140,7 @@ async fn mark_peer(node: &Node, connection: &Connection, turn: &tokio::sync::Mut
             let asked_at = node.with_ledger(|_, now| now);
             let fetched = probe(node, connection).await;
             drop(held_turn);
-            if authors_word::obtain(node, connection).await {
-                node.take_in_marks([(peer, Part::AllRows, asked_at)], &fetched);
-            }
+            authors_word::mark(node, connection, asked_at, fetched).await;
         }
         timer::sleep(least_pause).await;
         pause = match timer::timeout(pause - least_pause, rows.changed()).await {
