@@ -6,6 +6,8 @@
 
 **Cause.** Read, and the controls agree. `is_backup_a_loss` (`net/src/fleet/safety/backups.rs`) reads the record that vouching reads, and takes a missing one for an empty backup. That record "may say too little", which is safe for vouching and unsafe here. `forget_backup` empties it at a restore, and `record_backup` deletes each scope that has a hole.
 
-**Open.**
+**Fix.** The record always has all of the backup's heads, and beside them what it lacks. A voucher subtracts that generously, and the guard exactly. A restore records the heads that it has loaded, for the guard alone.
+
+**What is left.** (c): damage that takes the record too. The node then cannot tell that it was ever backed up.
 
 **Tests.** `--case PAWL-1`. The controls are in `cases_safety_backups_without_a_record.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the control agrees. The fix of CREW-3 has a regional depot with no history sign for a file with no row only after a full depot has (`leaves_to_full_depot` in `sync/src/blobs/keeping.rs`, and `finding` in `receipts.rs`). A full depot that is no keeper never signs.
 
-**Open.**
+**Fix.** A regional depot does not wait for a full one if all that it hears from have a limit on attachments. It then signs as it did in 0.7.0.
 
 **Tests.** `--case PAWL-2`. The control is in `cases_safety_photos_with_no_full_keeper.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the controls agree. `mark_peer` (`net/src/fleet/office/marks.rs`) keeps the probe's time only in the connection's task until the word comes, and the word is all or nothing. The author looks again at intervals of up to 10 s (`authors_word.rs`). For a mate it lowers the bar for rows to `Reached::Peer`, but `owed` still wants a keeper's receipt for each attachment.
 
-**Open.**
+**Fix.** The author answers as soon as it owes no row, and names the files that it still owes. The mark waits until each of those is on the asker, or is named no more ([The author's word](../the-authors-word.md)).
 
 **Tests.** `--case PAWL-3`. The controls are in `cases_office_word_after_a_visit.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** Read, and the control agrees. `Node::unsynced` (`net/src/fleet/delivery.rs`) counts no depot at all while `has_writes_lost_by` is true, and that goes by the damaged depot's entries alone. An entry with no places, as that of a local table or of no table, stands for every hole (`listed_places` in `store/src/repair/lacks.rs`). Unlike `lost_writes`, it does not take off what the depot reports as present.
 
-**Open.**
+**Fix.** Each depot is judged by itself. One that has listed writes reports which, and it counts if its report has all of them that the author has.
+
+**Cost.** A sound depot writes a report for such a scope, and counts about 2 s later. One of 0.7.0 counts only once the entry has gone.
 
 **Tests.** `--case PAWL-4`. The controls are in `cases_safety_reached_after_a_repair.py`.

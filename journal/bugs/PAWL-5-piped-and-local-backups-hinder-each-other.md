@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the control agrees. `answer` (`node/src/backup.rs`) takes the lock of `LatestBackup` and checks the order for every backup, before `keep` tells whether it counts, and holds the lock while `keep` waits for the client. One into a pipe never counts as the latest, and replaces nothing that does.
 
-**Open.**
+**Fix.** The command tells the node that it writes to a pipe, and such a backup takes no part in the order.
 
 **Tests.** `--case PAWL-5`. The controls are in `cases_safety_backups_into_a_slow_pipe.py`.

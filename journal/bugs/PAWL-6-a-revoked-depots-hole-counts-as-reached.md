@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the control agrees. `Node::unsynced` (`net/src/fleet/delivery.rs`) heeds only the entries of nodes for which `is_depot` holds, and that is false for one that is shut out. The holes that it has passed on are still there.
 
-**Open.**
+**Fix.** The entries of every node that is or was a depot count, and a successor counts once it reports the writes, as for [PAWL-4](PAWL-4-reached-depot-stays-false-after-a-repair.md).
 
 **Tests.** `--case PAWL-6`. The controls are in `cases_safety_reached_after_a_repair.py`.

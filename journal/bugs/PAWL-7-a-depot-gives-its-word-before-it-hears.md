@@ -6,6 +6,8 @@
 
 **Cause.** Read. The office asks for the word before the depot has applied its new scopes. Until then `is_own_depot` holds, so `owed` (`net/src/fleet/owed.rs`) is empty whatever any peer has. A later commit is not passed.
 
-**Open.**
+**Fix.** No node takes a mark for an author that is distrusted and has lost a scope, whatever it says and whoever brings it.
+
+**Cost.** That holds even if it had handed the scope over, until `siding.set_scopes` is called for it again.
 
 **Tests.** `--case PAWL-7`. The controls are in `cases_office_marks_of_lost_scopes.py`.

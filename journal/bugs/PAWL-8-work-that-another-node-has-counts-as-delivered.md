@@ -6,6 +6,8 @@
 
 **Cause.** Read, and the controls agree. The word says that some depot, or for a mate some peer, has the work (`net/src/fleet/office/authors_word.rs`), and the probe covers only what the tablet still holds. `Ledger::take_in` raises the whole mark at once after a probe of everything, and `join_regions` stops waiting for a lost scope as soon as `lapses_at` is set.
 
-**Open.**
+**Fix.** (b) went with [PAWL-7](PAWL-7-a-depot-gives-its-word-before-it-hears.md).
+
+**Open.** (a), which was not attempted. The mark would have to wait for the very depot that took the scope over, and no message names that. A wipe of the tablet loses nothing here.
 
 **Tests.** `--case PAWL-8`. The controls are in `cases_office_marks_of_lost_scopes.py`.

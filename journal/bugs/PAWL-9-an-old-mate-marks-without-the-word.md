@@ -6,6 +6,8 @@
 
 **Cause.** Read, and the control agrees. `mark_others` (`net/src/fleet/office/marks.rs`) takes marks from a peer of level 1, which never asks for the word, even for an author of level 2.
 
-**Open.**
+**Fix.** A peer of an earlier level is not believed about an author of this one.
+
+**Cost.** An upgraded tablet has no new time through a mate or a depot of 0.7.0.
 
 **Tests.** `--case PAWL-9`. The control is in `cases_office_marks_of_an_old_mate.py`.

@@ -6,7 +6,7 @@ Found by an independent model-run test of the operator's tools.
 
 **Cause.** The folder kept the record of the backup before the one that it came from. That was thought to say too little, but the later file can lack values, or have holes.
 
-**Fix.** A restore forgets the record.
+**Fix.** After a restore no backup counts for a voucher until the next.
 
 **Tests.** `depot_that_was_restored_without_its_values_counts_them_as_backed_up`.
 

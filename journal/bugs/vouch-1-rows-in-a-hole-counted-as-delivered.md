@@ -6,7 +6,7 @@ Found by a model's reading of the code while it fixed [VAULT-1](vault-1-depots-v
 
 **Cause.** Acknowledgements, statements and probes all go by heads.
 
-**Fix.** A depot signs position 0 for a scope with holes, and takes no mark for a node that has held such a scope. A node counts no depot while it has own writes that a depot's entry lists as lost.
+**Fix.** A depot signs position 0 for a scope with holes, and takes no mark for a node that has held such a scope. While a node has own writes that a depot's entry lists as lost, it counts only the depots that report having them.
 
 **Tests.** `rows_in_a_hole_have_not_reached_the_depot`, and `tablets_are_destroyed_as_soon_as_their_work_has_reached_a_depot`.
 

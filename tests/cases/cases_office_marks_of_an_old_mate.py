@@ -2,7 +2,7 @@
 import datetime
 import time
 
-from rig import Profile, case, expected_failure, until
+from rig import Profile, case, until
 from steps_photos import ATTACH, SCOPE, TABLE, count, digest, go_offline, read, take
 from steps_sync import founder, listening
 
@@ -42,7 +42,6 @@ def photograph_is_half_sent(f, is_mate_old):
         f.expect((got := read(office, 1)) == digest(1, SIZE), f"not-late: the office said that the tablet had delivered, and after the wipe gives {got}")
 
 
-@expected_failure
 @case("wrong", "PAWL-9")
 def tablet_that_owes_a_deleted_photograph_has_not_delivered_by_an_old_mates_mark(f):
     photograph_is_half_sent(f, True)

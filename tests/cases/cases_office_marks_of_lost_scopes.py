@@ -33,7 +33,6 @@ def depot_returns(f, is_distrusted):
     is_not_late(f, office, depot, written)
 
 
-@expected_failure
 @case("wrong", "PAWL-7")
 def depot_whose_work_is_refused_for_lapsed_rights_has_not_delivered(f):
     depot_returns(f, True)
@@ -96,7 +95,6 @@ def only_the_other_mate_returns(f, is_distrusted):
     is_not_late(f, office, tablet, written)
 
 
-@expected_failure
 @case("wrong", "PAWL-8")
 def distrusted_tablet_has_not_delivered_through_a_mate_without_its_lost_scope(f):
     only_the_other_mate_returns(f, True)

@@ -2,7 +2,7 @@
 import subprocess
 import time
 
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_backups import ROWS
 from steps_store import READINGS, insert
 from steps_sync import back_up, founder
@@ -19,7 +19,6 @@ def sent_slowly(f, is_overtaken):
     f.expect(piped.returncode == 0, f"backs-up: {said[-200:]}")
 
 
-@expected_failure
 @case("stuck", "PAWL-5")
 def backup_into_a_pipe_succeeds_although_a_local_one_overtakes_it(f):
     sent_slowly(f, True)
@@ -41,7 +40,6 @@ def beside_a_stalled_pipe(f, rows):
             piped.communicate()
 
 
-@expected_failure
 @case("stuck", "PAWL-5")
 def local_backup_passes_a_pipe_that_has_stalled_near_its_end(f):
     beside_a_stalled_pipe(f, 4000)

@@ -1,7 +1,7 @@
 """A salvaged depot's nightly backup, when the record of the one before has been forgotten."""
 import subprocess
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_backups import COUNT, ROWS, discard
 from steps_crews import says_safe
 from steps_store import READINGS, insert, overwrite, salvage, segments, spoil_rows
@@ -32,7 +32,6 @@ def is_damaged_and_backed_up(f, depot):
     f.expect(left == ROWS, f"no-loss: the nightly backup ended with {nightly.returncode}, and the file has {left} of {ROWS} rows")
 
 
-@expected_failure
 @case("loss", "PAWL-1")
 def restored_depot_that_is_damaged_keeps_the_backup_that_it_came_from(f):
     is_damaged_and_backed_up(f, restore(f, wiped_on_the_word_of_a_backup(f)))
@@ -66,7 +65,6 @@ def after_another_tablets_loss(f, is_dismissed):
     is_damaged_and_backed_up(f, depot)
 
 
-@expected_failure
 @case("loss", "PAWL-1")
 def damaged_depot_keeps_a_backup_from_the_time_of_a_tablets_listed_loss(f):
     after_another_tablets_loss(f, False)

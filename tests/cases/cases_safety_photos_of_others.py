@@ -74,7 +74,7 @@ def head_office_gets_a_deleted_photograph_that_full_depots_with_no_history_have_
     """The head office is down while the tablet delivers."""
     office = founder(f, TABLE, SCOPE, ATTACH, name="office", flags=PROMPT)
     second = f.add("second", [office], flags=FORGETFUL)
-    f.add("third", [office, second], flags=FORGETFUL)
+    third = f.add("third", [office, second], flags=FORGETFUL)
     tablet = behind(f, "tablet", office, second, (1,))
     f.settle()
     set_mode(tablet, "rows")
@@ -82,13 +82,16 @@ def head_office_gets_a_deleted_photograph_that_full_depots_with_no_history_have_
     comes_to(f, "set-up", office, "SELECT id FROM photos", [("1",)])
     office.rows("DELETE FROM photos")
     comes_to(f, "set-up", tablet, "SELECT id FROM photos", [])
-    # It forgets that it wanted the file.
-    second.stop()
-    second.start()
     f.sync()
     office.stop()
+    # They forget that they wanted the file.
+    for depot in second, third:
+        depot.stop()
+    for depot in second, third:
+        depot.start()
+    tablet.rows("SELECT siding.sync_now()")
     set_mode(tablet, "all")
-    if until(lambda: says_safe(tablet), 20):
+    if until(lambda: says_safe(tablet), 40):
         tablet.kill()
     time.sleep(8)
     office.start()

@@ -1,5 +1,5 @@
 """A deleted row's photograph, in a fleet whose only keepers are regional depots."""
-from rig import Profile, case, expected_failure, until
+from rig import Profile, case, until
 from steps_crews import says_safe
 from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, count, delivered, take
 from steps_region import regional, tablet_of
@@ -24,7 +24,6 @@ def deleted_while_it_is_sent(f, office_flags):
     f.expect(delivered(tablet) and says_safe(tablet), f"advances: reached_depot() is {delivered(tablet)} and is_safe() {says_safe(tablet)}")
 
 
-@expected_failure
 @case("stuck", "PAWL-2")
 def deleted_photograph_is_settled_although_no_full_depot_keeps_attachments(f):
     deleted_while_it_is_sent(f, ["--attachments-mb", "100"])

@@ -1,7 +1,7 @@
 """`reached_depot()` after a depot's salvage."""
 import time
 
-from rig import Profile, answer, case, expected_failure, until
+from rig import Profile, answer, case, until
 from steps_backups import COUNT, ROWS
 from steps_photos import delivered
 from steps_region import calls
@@ -38,7 +38,6 @@ def repaired(f, has_local_table):
     f.expect(until(lambda: delivered(tablet), 15, 0.5), f"advances: reached_depot() is false, the depot has all rows, and lists losses in {listed}")
 
 
-@expected_failure
 @case("stuck", "PAWL-4")
 def work_has_reached_a_repaired_depot_that_has_also_lost_local_rows(f):
     repaired(f, True)
@@ -65,7 +64,6 @@ def replaced(f, is_revoked):
     f.expect(not has_reached or left == ROWS, f"not-late: reached_depot() is true, and the only depot has {left} of {ROWS} rows")
 
 
-@expected_failure
 @case("wrong", "PAWL-6")
 def rows_in_a_hole_have_not_reached_the_successor_of_a_revoked_depot(f):
     replaced(f, True)

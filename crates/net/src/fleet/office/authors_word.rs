@@ -59,17 +59,9 @@ impl Lane {
 
 /// Marks the peer, whose rows in the `fetched` scopes are here up to the time `at`, as soon as its word allows. One call at a time.
 pub(super) async fn mark(node: &Node, connection: &Connection, at: Moment, fetched: ScopeSet) {
-    let Some(author) = node.authority.member(connection.peer) else {
-        return;
-    };
-    // Every session with a full depot carries all that the asker holds, and it keeps what it writes.
-    let is_full_depot = node.holds_everything(author.node);
-    if is_full_depot || connection.agreement.level < Level::THIRD {
-        // An earlier release gives no word, and once it is distrusted it cannot hand over what it wrote in a scope that it has lost.
-        if is_full_depot || !author.has_lapsed(0) || author.ever_held == author.lasting {
-            node.take_in_marks([(author.node, Part::AllRows, at)], &fetched);
-        }
-        return;
+    // An earlier release gives no word. Every session with a full depot carries all that the asker holds, and it keeps what it writes.
+    if connection.agreement.level < Level::THIRD || node.holds_everything(connection.peer) {
+        return node.take_in_marks([(connection.peer, Part::AllRows, at)], &fetched);
     }
     let lane = &connection.office.authors_word;
     let mut answers = lane.answer.subscribe();

@@ -92,6 +92,8 @@ impl Node {
         for (author, part, at) in marks {
             if let Some(author) = self.authority.member(author)
                 && author.node != self.id
+                // Once it is distrusted, it cannot hand over what it wrote in a scope that it has lost.
+                && (!author.has_lapsed(0) || author.ever_held == author.lasting)
                 && !with_holes.iter().any(|it| author.ever_held.contains(*it))
             {
                 has_moved |=

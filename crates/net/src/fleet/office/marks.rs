@@ -23,6 +23,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use siding_members::Level;
 use siding_store::{NodeId, ScopeSet};
 use siding_sync::Status;
 use siding_transport::timer;
@@ -204,7 +205,12 @@ async fn mark_others(
         let held_turn = turn.lock().await;
         let fetched = probe(node, connection).await;
         drop(held_turn);
-        marks.retain(|(author, ..)| node.authority.member(*author).is_some());
+        // An earlier release has not asked for the word of an author that gives one.
+        let has_asked = connection.agreement.level >= Level::THIRD;
+        marks.retain(|(author, ..)| {
+            let author = node.authority.member(*author);
+            author.is_some_and(|it| has_asked || it.level < Level::THIRD)
+        });
         for (author, part, at) in &marks {
             let mut told = lane.told.lock();
             let known = told.entry((*author, *part)).or_insert(*at);
