@@ -23,6 +23,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use siding_members::Level;
 use siding_store::{NodeId, ScopeSet};
 use siding_sync::Status;
 use siding_transport::timer;
@@ -93,6 +94,7 @@ pub(super) async fn gather(node: &Node, connection: &Connection) -> Ending {
     let turn = tokio::sync::Mutex::new(());
     tokio::select! {
         ending = mark_peer(node, connection, &turn) => ending,
+        ending = authors_word::follow_files(node, connection) => ending,
         ending = mark_others(node, connection, &turn) => ending,
     }
 }
@@ -139,9 +141,7 @@ async fn mark_peer(node: &Node, connection: &Connection, turn: &tokio::sync::Mut
             let asked_at = node.with_ledger(|_, now| now);
             let fetched = probe(node, connection).await;
             drop(held_turn);
-            if authors_word::obtain(node, connection).await {
-                node.take_in_marks([(peer, Part::AllRows, asked_at)], &fetched);
-            }
+            authors_word::mark(node, connection, asked_at, fetched).await;
         }
         timer::sleep(least_pause).await;
         pause = match timer::timeout(pause - least_pause, rows.changed()).await {
@@ -205,7 +205,12 @@ async fn mark_others(
         let held_turn = turn.lock().await;
         let fetched = probe(node, connection).await;
         drop(held_turn);
-        marks.retain(|(author, ..)| node.authority.member(*author).is_some());
+        // An earlier release has not asked for the word of an author that gives one.
+        let has_asked = connection.agreement.level >= Level::THIRD;
+        marks.retain(|(author, ..)| {
+            let author = node.authority.member(*author);
+            author.is_some_and(|it| has_asked || it.level < Level::THIRD)
+        });
         for (author, part, at) in &marks {
             let mut told = lane.told.lock();
             let known = told.entry((*author, *part)).or_insert(*at);
