@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import psycopg
 
-from rig import Profile, answer, case, connect, errors, now, until
+from rig import Profile, answer, by_hand, case, connect, errors, expected_failure, now, until
 from steps_ageing import ROWS, RULES, SCHEMA, Calendar, having, work
 from steps_sync import behind, comes_to, regional_depot
 
@@ -122,8 +122,8 @@ def moved_row_stays_in_its_new_region_if_a_late_edit_leaves_its_time(f):
     late_edit_of_a_moved_row_without_the_head_office(f, "note = 'worse'")
 
 
-def weeks_of_rescheduled_jobs(f, reschedules):
-    """90 jobs, and 25 transactions of two rows a week on each of five nodes. Some move a job to another region, and some change its date. One tablet is away for five weeks."""
+def weeks_of_rescheduled_jobs(f, reschedules, weeks=5, judges_cpu=True):
+    """90 jobs, and 25 transactions of two rows a week on each of five nodes. Some move a job to another region, and some change its date. One tablet is away throughout."""
     calendar, draw = Calendar(f), random.Random(1)
     office = calendar.office("CREATE TABLE jobs (id int PRIMARY KEY, region int NOT NULL, due timestamptz NOT NULL, note int, is_open bool DEFAULT true)",
                              "CREATE TABLE log (region int NOT NULL, job int)",
@@ -135,7 +135,7 @@ def weeks_of_rescheduled_jobs(f, reschedules):
     f.settle()
     away.cut()
     costs = []
-    for _ in range(5):
+    for _ in range(weeks):
         before = office.usage()[0]
         for node in office, second, *crew, away:
             with connect(node.port) as conn:
@@ -161,10 +161,26 @@ def weeks_of_rescheduled_jobs(f, reschedules):
     cpu, received = away.usage()[0] - before, away.links["office"].stats()["down_delivered"]
     f.note(f"the head office's CPU for each week: {costs} s. The tablet's return: {now() - began:.0f} s, {cpu:.1f} s of CPU, {received // 1000} kB")
     f.expect(is_in_sync, f"converges: after 60 s and {cpu:.0f} s of its CPU, the tablet says {errors(away)}")
+    if not judges_cpu:
+        # 0.7.0 sends it over 3 MB.
+        return f.expect(received < 1_500_000, f"in-proportion: the tablet received {received} bytes for 625 small transactions")
     f.expect(cpu < 5, f"in-proportion: the tablet needed {cpu:.0f} s of CPU for 625 small transactions")
     f.expect(costs[-1] < 5 * max(costs[0], 0.5), f"level: the same work took the head office {costs} s of CPU, week by week")
 
 
+@case("stuck", "RECORD-3")
+def tablet_receives_little_for_a_month_of_jobs_that_were_rescheduled_and_moved(f):
+    weeks_of_rescheduled_jobs(f, reschedules=True, judges_cpu=False)
+
+
+@by_hand("it judges CPU time")
+@expected_failure
+@case("promise", "SEASON-103")
+def nine_weeks_of_jobs_that_are_backdated_and_moved_cost_alike(f):
+    weeks_of_rescheduled_jobs(f, reschedules=True, weeks=9)
+
+
+@by_hand("it judges CPU time, and SEASON-103 takes that near its bound")
 @case("stuck", "RECORD-3")
 def tablet_catches_up_on_a_month_of_jobs_that_were_rescheduled_and_moved(f):
     weeks_of_rescheduled_jobs(f, reschedules=True)

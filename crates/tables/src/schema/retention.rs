@@ -111,7 +111,14 @@ pub(crate) fn may_be_in_wrong_period(row: &mut LazyRow) -> bool {
 
 /// The week in which a stored row is due by its table's own rule.
 pub(crate) fn due_of(table: &Table, id: RowId, row: &Document) -> Option<Week> {
-    let (rule, position) = table.retention_rule()?;
+    table.retention_rule()?;
+    earliest_leaving(table, id, row)
+}
+
+/// The week before which a row must not leave. That goes by a rule that was unset too, since a later time may not have moved the row yet.
+pub(crate) fn earliest_leaving(table: &Table, id: RowId, row: &Document) -> Option<Week> {
+    let rule = table.retention.as_ref()?;
+    let position = table.position_of(rule.time_column)?;
     let mut buffers = RowBuffers::default();
     rule.due(&LazyRow::new(table, id, row, &mut buffers).with(&[position])[position])
 }
@@ -164,9 +171,8 @@ pub(crate) fn refers_to_aged(catalog: &Catalog, table: &Table) -> bool {
 
 /// Whether a write to a row of `table` can call for a carry, other than by its time or by a new foreign key.
 pub(crate) fn may_call_for_carrying(catalog: &Catalog, table: &Table, has_moved: bool) -> bool {
-    // The store does not keep such a child with its parent, although it has no rule any more.
-    let may_stray = |rule: &Retention| !rule.is_set && scopes::keys(table).next().is_some();
-    (table.retention.as_ref()).is_some_and(|rule| rule.unless.is_some() || may_stray(rule))
+    // Under a rule that was unset, nothing else notices a later time, or a child that the store has not kept with its parent.
+    (table.retention.as_ref()).is_some_and(|rule| rule.unless.is_some() || !rule.is_set)
         || (has_moved && (ages(catalog, table) || refers_to_aged(catalog, table)))
 }
 

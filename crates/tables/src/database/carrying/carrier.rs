@@ -279,10 +279,16 @@ impl<'a> Carrier<'a> {
         if !stay.is_ending() {
             return Ok(false);
         }
-        match row.due() {
-            Some(due) => self.keep_if_young(row, stay, due)?,
-            None if row.never_leaves(self.snapshot.catalog()) => self.keep(row.key, NEVER)?,
-            None => self.note_if_stray(row)?,
+        let earliest = row.earliest_leaving();
+        if let Some(due) = earliest {
+            self.keep_if_young(row, stay, due)?;
+        }
+        if earliest.is_none() || row.table.retention_rule().is_none() {
+            if row.never_leaves(self.snapshot.catalog()) {
+                self.keep(row.key, NEVER)?;
+            } else {
+                self.note_if_stray(row)?;
+            }
         }
         if self.exceptions.hold_for(self.snapshot, row)? {
             self.keep(row.key, NEVER)?;
@@ -400,7 +406,7 @@ impl<'a> Carrier<'a> {
         }
         let mut stay = self.stay_of(row)?;
         // It may be waiting for its period to close, or be in its parent's for want of one that is late enough.
-        stay.week = stay.week.max(row.due().unwrap_or_default());
+        stay.week = stay.week.max(row.earliest_leaving().unwrap_or_default());
         self.keep_parents(row, stay)
     }
 

@@ -68,6 +68,11 @@ impl<'a> Row<'a> {
         retention::due_of(self.table, self.key.row, &self.document)
     }
 
+    /// The same by a rule that may have been unset.
+    pub fn earliest_leaving(&self) -> Option<Week> {
+        retention::earliest_leaving(self.table, self.key.row, &self.document)
+    }
+
     /// For a row with no time: whether it has no scope parent to leave with either, and its rule was not unset.
     pub fn never_leaves(&self, catalog: &Catalog) -> bool {
         match self.table.retention_rule() {

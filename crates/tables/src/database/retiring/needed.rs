@@ -73,8 +73,10 @@ impl Needed {
     /// Whether a row's own table, time and scope parents let it go.
     fn is_old(&self, snapshot: &Snapshot, row: &Row) -> Result<bool> {
         let catalog = snapshot.catalog();
-        if let Some(due) = row.due() {
-            return Ok(due <= self.last);
+        if row.earliest_leaving() > Some(self.last) {
+            return Ok(false);
+        } else if row.due().is_some() {
+            return Ok(true);
         }
         let has_rule = row.table.retention_rule().is_some();
         let mut has_parent = false;

@@ -13,7 +13,7 @@ use crate::errors::{from_members, from_store};
 use crate::read::periods::Placing;
 use crate::schema::catalog::{Column, Definition, Oid, Table, TableDefinition, mentions_column};
 use crate::schema::keys::Reference;
-use crate::schema::retention::{Retention, ages, due_of, has_many_rows, may_be_kept};
+use crate::schema::retention::{Retention, ages, earliest_leaving, has_many_rows, may_be_kept};
 use crate::schema::row_version::RowVersion;
 use crate::schema::scopes::{self, DEPTH_MAX, lineage};
 
@@ -189,9 +189,11 @@ impl Transaction {
         for _ in 0..DEPTH_MAX {
             let row = stored.document(key).map_err(from_store)?;
             let table = catalog.table(key.table.0);
-            let due = table.and_then(|it| due_of(it, key.row, &row));
-            match (due, row.location().and_then(|it| it.parent)) {
-                (None, Some(parent)) => key = parent,
+            let due = table.and_then(|it| earliest_leaving(it, key.row, &row));
+            let has_own_time =
+                due.is_some() && table.is_some_and(|it| it.retention_rule().is_some());
+            match row.location().and_then(|it| it.parent) {
+                Some(parent) if !has_own_time && due <= Some(closed) => key = parent,
                 _ => return Ok(due > Some(closed)),
             }
         }
