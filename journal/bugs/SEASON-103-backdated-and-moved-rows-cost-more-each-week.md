@@ -4,7 +4,7 @@
 
 **Found by** the case of [RECORD-3](record-3-rescheduled-jobs-cost-more-each-week.md), after its fix.
 
-**How it shows.** Five nodes give 90 jobs random dates and regions. The head office's CPU in five weeks is 0.5, 0.5, 0.7, 1.0 and 2.5 s, where 0.7.0 ends at 18.
+**How it shows.** Five nodes give 90 jobs random dates and regions. The head office's CPU for each week grows from 0.5 s to 2.2 in the fifth and 11.9 in the ninth. That of 0.7.0 is 18.5 in the fifth.
 
 **Cause** (read). An earlier time still moves a row, and records of moves grow with the pairs of periods that rows have lived in. [What periods cost](../period-costs.md) has the options that are left.
 

@@ -6,6 +6,6 @@
 
 **Cause.** A later time leaves the row in its old period until that closes (`unless_it_can_wait`). Under an unset rule `due_of` gives no week, so carrying and retiring go by the period alone.
 
-**Open.**
+**Fix.** A row leaves no earlier than its table's last rule says, even if that is unset (`earliest_leaving`). Carrying, retiring and the refusal of writes all ask that. If the time column is dropped too, only the period is left to go by.
 
 **Tests.** `--case TITHE-1`.

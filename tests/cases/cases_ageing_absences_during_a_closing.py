@@ -1,5 +1,5 @@
 """A tablet that goes away for over a year while rows from before the rule are closed."""
-from rig import case, errors, expected_failure, until
+from rig import case, errors, until
 from steps_ageing import states
 from steps_periods import RULE, SCHEMA, comes_back, ids, passes, two_depots
 from steps_sync import leave
@@ -29,7 +29,6 @@ def returns_after_a_year(f, padding):
     f.expect(False, f"converges: even after a restart, the tablet has the visits {ids(tablet, 'visits')}, and says {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "TITHE-2")
 def a_tablet_that_left_while_earlier_rows_were_closed_catches_up_after_a_year(f):
     returns_after_a_year(f, 20001)

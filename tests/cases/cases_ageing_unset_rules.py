@@ -1,5 +1,5 @@
 """Rows whose time was set later, when their table's rule is then unset."""
-from rig import case, expected_failure
+from rig import case
 from steps_periods import ids, passes, retire, two_depots
 
 JOBS = ["CREATE TABLE jobs (id int PRIMARY KEY, region int NOT NULL, due timestamptz NOT NULL)", "SELECT siding.set_scope_column('jobs', 'region')",
@@ -20,7 +20,6 @@ def postpones_a_job(f, unsets):
     f.expect(ids(office, "jobs") == [1, 2], f"a young row is not retired: the head office has the jobs {ids(office, 'jobs')}")
 
 
-@expected_failure
 @case("loss", "TITHE-1")
 def a_row_whose_time_was_set_later_stays_for_its_time_once_the_rule_is_unset(f):
     postpones_a_job(f, unsets=True)

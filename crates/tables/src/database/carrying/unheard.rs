@@ -36,6 +36,8 @@ impl Database {
         let Some(mut carrier) = Carrier::new(&snapshot, &step)? else {
             return Ok(());
         };
+        // Only the head office makes earlier rows leave, and it may have replaced them since this node heard the call.
+        carrier.calls.clear();
 
         let tables = |test: &dyn Fn(&Table) -> bool| {
             let tables = catalog.tables().filter(|it| test(it));
