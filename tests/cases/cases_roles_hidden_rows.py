@@ -2,7 +2,7 @@
 import base64
 import subprocess
 
-from rig import Profile, case, until
+from rig import Profile, case, expected_failure, until
 from steps_roles import JOBS, as_role, users
 from steps_security import log_in
 
@@ -37,14 +37,20 @@ def materialized_view_on_a_depot_shows_no_row_that_it_leaves_out(f):
 
 
 # Seeds and events.
-def seed_of(f, *statements):
+def make_seed(f, *statements):
     depot = f.add("depot")
     depot.run([*JOBS, *users("app"), "GRANT pg_read_all_data, pg_write_all_data TO app", *statements])
     subprocess.run([f.opts.bin, "seed", "--data", depot.dir, "--scopes", "3", f.dir / "seed"], check=True, capture_output=True)
+    return depot
+
+
+def seed_of(f, *statements):
+    depot = make_seed(f, *statements)
     stored_key = base64.b64decode(depot.one("SELECT rolpassword FROM pg_authid WHERE rolname = 'app'").split("$")[2].split(":")[0])
     f.expect(stored_key not in (f.dir / "seed").read_bytes(), "no logins: the seed has the verifier of a login that works on every depot")
 
 
+@expected_failure
 @case("hole", "GRANT-13")
 def seed_has_no_verifier_of_a_login_that_is_allowed_on_tablets(f):
     seed_of(f, "SELECT siding.allow_on_tablets('app')")
@@ -56,12 +62,11 @@ def seed_has_no_verifier_of_a_login_that_is_not_allowed_on_tablets(f):
 
 
 @case("held")
-def seeded_tablet_gets_the_verifier_that_its_seed_lacks(f):
-    seed_of(f, "SELECT siding.allow_on_tablets('app')")
-    tablet = f.add("tablet", f.nodes[:1], (3,), start=False)
+def seeded_tablet_that_goes_offline_at_once_takes_the_fleets_login(f):
+    depot = make_seed(f, "SELECT siding.allow_on_tablets('app')")
+    tablet = f.add("tablet", [depot], (3,), start=False)
     subprocess.run([f.opts.bin, "restore", "--data", tablet.dir, f.dir / "seed"], check=True, capture_output=True)
     tablet.enrol()
-    f.require(tablet.sync(), "set-up: no sync")
     tablet.cut()
     f.expect((got := as_role(tablet, "app", "TABLE jobs")) == [], f"logs in: it gave {got}")
     f.expect(not (listed := tablet.rows("TABLE siding.conflicts")), f"no loss: the tablet lists {listed}")

@@ -24,7 +24,7 @@ use super::catalog::Oid;
 pub use acl::{AclItem, Privileges};
 pub use facts::*;
 pub(crate) use stored::rows_of_roles;
-pub use stored::{KeyId, RightsChange, has_published_verifier};
+pub use stored::{KeyId, RightsChange};
 
 /// One version of the roles and of what they may do.
 #[derive(Clone, Debug, Default)]

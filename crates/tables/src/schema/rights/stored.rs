@@ -152,11 +152,6 @@ impl RightsChange {
     }
 }
 
-/// Whether a row has a password's verifier that is not sealed.
-pub fn has_published_verifier(row: RowKey) -> bool {
-    row.table == VERIFIERS
-}
-
 /// The rows of the fleet's roles and of their secrets, encoded.
 pub(crate) fn rows_of_roles(now: &Snapshot) -> siding_store::Result<Vec<(RowKey, Vec<u8>)>> {
     let mut rows = Vec::new();
