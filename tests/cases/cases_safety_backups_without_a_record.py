@@ -2,7 +2,7 @@
 import os
 import subprocess
 
-from rig import answer, case, until
+from rig import answer, case, expected_failure, until
 from steps_backups import COUNT, ROWS, discard
 from steps_crews import says_safe
 from steps_store import READINGS, insert, overwrite, salvage, segments, spoil_rows, tables
