@@ -8,6 +8,8 @@
 
 **Fix.** The record always has all of the backup's heads, and beside them what it lacks. A voucher subtracts that generously, and the guard exactly. A restore records the heads that it has loaded, for the guard alone.
 
-**What is left.** (c): damage that takes the record too. The node then cannot tell that it was ever backed up.
+For (c), a node that lists a loss with no trace does not trust a record from before that salvage, and overwrites no file until the entry is dismissed.
+
+**What is left.** In (c), a backup under a new name or into a pipe is not refused, and a script may then replace the old one with it.
 
 **Tests.** `--case PAWL-1`. The controls are in `cases_safety_backups_without_a_record.py`.

@@ -2,7 +2,7 @@
 import os
 import subprocess
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_backups import COUNT, ROWS, discard
 from steps_crews import says_safe
 from steps_store import READINGS, insert, overwrite, salvage, segments, spoil_rows, tables
@@ -96,13 +96,11 @@ def newest_table_is_damaged(f, damage):
     f.expect(left == 3000, f"no-loss: the nightly backup ended with {nightly.returncode}, and the file has {left} of 3000 rows")
 
 
-@expected_failure
 @case("loss", "PAWL-1")
 def depot_that_has_lost_a_table_keeps_its_backup(f):
     newest_table_is_damaged(f, lambda depot: tables(depot)[-1].unlink())
 
 
-@expected_failure
 @case("loss", "PAWL-1")
 def depot_with_a_truncated_table_keeps_its_backup(f):
     newest_table_is_damaged(f, lambda depot: os.truncate(path := tables(depot)[-1], path.stat().st_size // 2))

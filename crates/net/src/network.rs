@@ -488,8 +488,8 @@ impl Network {
     }
 
     /// Whether the latest backup has writes that the snapshot `saved` has lost to damage, so that it must stay the latest.
-    pub fn is_backup_a_loss(&self, saved: &Snapshot) -> Result<bool> {
-        safety::is_backup_a_loss(&self.node, saved)
+    pub fn is_backup_a_loss(&self, saved: &Snapshot, overwrites: bool) -> Result<bool> {
+        safety::is_backup_a_loss(&self.node, saved, overwrites)
     }
 
     /// Takes in that a backup of the snapshot `saved` has been kept, which is `lacking` some large values.

@@ -17,11 +17,11 @@ use crate::control::Answer;
 #[derive(Default)]
 pub struct LatestBackup(Mutex<u64>);
 
-/// Writes a backup, or a seed with these scopes. With a `latest`, it is to take that one's place.
+/// Writes a backup, or a seed with these scopes. With a `latest`, it is to take that one's place, and that tells whether it overwrites a file.
 pub fn answer(
     database: &Database,
     network: &Network,
-    latest: Option<&LatestBackup>,
+    latest: Option<(&LatestBackup, bool)>,
     seed: Option<Vec<String>>,
     has_blobs_apart: bool,
     answer: Answer,
@@ -52,7 +52,8 @@ pub fn answer(
         let progress = &mut |done, total| answer.progress(done, total);
         let saved = siding_backup::save(store, &name, contents, answer, values, progress)?;
         // Other nodes let go of what the latest backup has, so the next must have all of that.
-        let mut latest = latest.map(|it| it.0.lock());
+        let overwrites = latest.is_some_and(|(_, overwrites)| overwrites);
+        let mut latest = latest.map(|(it, _)| it.0.lock());
         if let Some(latest) = &latest {
             ensure!(
                 **latest <= saved.snapshot.sequence(),
@@ -63,8 +64,8 @@ pub fn answer(
         // One into a pipe too, since whoever reads that may then replace an earlier one.
         if is_backup {
             ensure!(
-                !network.is_backup_a_loss(&saved.snapshot)?,
-                "this node has lost rows to damage that its latest backup has, perhaps as the only copy, so no backup takes \
+                !network.is_backup_a_loss(&saved.snapshot, overwrites)?,
+                "this node has lost rows to damage that its latest backup may have, perhaps as the only copy, so no backup takes \
                  that one's place. Restore it, connect a node that has those rows, or give them up by dismissing the \
                  `incomplete` entry in siding.conflicts"
             );

@@ -41,6 +41,9 @@ pub enum Request {
         /// Whether it goes to standard output, and so will not be the latest.
         #[serde(default)]
         is_piped: bool,
+        /// Whether its file is there already.
+        #[serde(default)]
+        overwrites: bool,
     },
     Seed {
         scopes: Vec<String>,

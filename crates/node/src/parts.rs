@@ -140,8 +140,9 @@ fn take_commands(
         Request::Backup {
             has_blobs_apart,
             is_piped,
+            overwrites,
         } => {
-            let latest = (!is_piped).then_some(&latest);
+            let latest = (!is_piped).then_some((&latest, overwrites));
             database.prepare_backup();
             backup::answer(&database, &network, latest, None, has_blobs_apart, answer)
         }

@@ -86,6 +86,7 @@ impl Backup {
         self.target.fetch(&Request::Backup {
             has_blobs_apart,
             is_piped,
+            overwrites: !is_piped && self.target.file.exists(),
         })
     }
 }

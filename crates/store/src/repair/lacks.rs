@@ -133,6 +133,17 @@ impl Snapshot {
         self.has_had_losses()
     }
 
+    /// Whether an entry that has not been dismissed says that `node` has lost what left no trace. That can be any of its own records too.
+    pub fn lists_untraced_loss_of(&self, node: NodeId) -> Result<bool> {
+        for (id, loss) in self.losses()? {
+            let is_untraced = loss.node == node && loss.table.is_none();
+            if is_untraced && self.document(RowKey::new(DISMISSALS, id))?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// What the `damaged` nodes' entries name, but for those that are dismissed, and the places that are known to be no holes.
     fn listed_places(&self, damaged: &dyn Fn(NodeId) -> bool) -> Result<DotSet> {
         let (mut listed, mut is_open_ended) = (DotSet::default(), false);
