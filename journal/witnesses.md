@@ -58,4 +58,4 @@ The damage of a simulated run deletes the newest table, and RocksDB's compaction
 These runs now have no compaction at all, and the number of a replaced database comes from the seed too. `a_seed_with_salvages_replays_its_run` compares six pairs of runs.
 The seeds that were pinned before run both with compaction and without.
 
-Of about 1,000 new seeds, one failed ([WITNESS-4](bugs/witness-4-a-collected-row-came-back-under-a-new-dot.md)). They ran on code from before that fix.
+Of about 1,000 new seeds, one failed ([WITNESS-4](bugs/witness-4-a-collected-row-came-back-under-a-new-dot.md)). They ran on code from before that fix. Another 160 passed after it.
