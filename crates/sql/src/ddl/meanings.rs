@@ -343,6 +343,11 @@ impl Runner {
 
 /// Whether a statement may give an object a new text on purpose.
 fn may_replace(statement: &Written, kind: &Kind) -> bool {
+    // A view that is stored again under a new name has its text written out for the present release.
+    if let Written::Rename { object, .. } | Written::SetSchema { object, .. } = statement {
+        let is_of_relation = matches!(object, Object::Column { .. } | Object::Relation(..));
+        return is_of_relation && matches!(kind, Kind::Query(_));
+    }
     matches!(
         (statement, kind),
         (Written::CreateFunction(_), Kind::Body(..))
