@@ -65,7 +65,7 @@ pub fn answer(
         if is_backup {
             ensure!(
                 !network.is_backup_a_loss(&saved.snapshot, overwrites)?,
-                "this node has lost rows to damage that its latest backup may have, perhaps as the only copy, so no backup takes \
+                "this node has lost rows to damage that its latest backup has or may have, perhaps as the only copy, so no backup takes \
                  that one's place. Restore it, connect a node that has those rows, or give them up by dismissing the \
                  `incomplete` entry in siding.conflicts"
             );
