@@ -1,0 +1,39 @@
+"""Whose rights a trigger has when a foreign key's action fires it."""
+
+from rig import case, expected_failure
+from steps_roles import as_role, users
+from steps_security import log_in
+
+WRITERS_SCHEMA = [
+    "CREATE TABLE jobs (id int PRIMARY KEY)", "CREATE TABLE parts (id int PRIMARY KEY, job int REFERENCES jobs ON DELETE CASCADE)",
+    "CREATE TABLE log (is_superuser bool, pay int)", "CREATE TABLE pay (amount int)",
+    """CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+        INSERT INTO log SELECT rolsuper, (SELECT max(amount) FROM pay) FROM pg_roles WHERE rolname = current_user; RETURN OLD; END'""",
+    "CREATE TRIGGER note BEFORE DELETE ON parts FOR EACH ROW EXECUTE FUNCTION note()",
+    "INSERT INTO jobs VALUES (1)", "INSERT INTO parts VALUES (1, 1)",
+]
+
+
+def delete_as_an_earlier_writer(f, table):
+    """The writer made its trigger before there were roles. It is no SECURITY DEFINER, so the manual's steps pass over it."""
+    depot = f.add("depot", previous="0.6.0")
+    depot.run([*users("app"), "GRANT pg_write_all_data TO app"])
+    with log_in(depot, "app", "app") as conn:
+        for sql in WRITERS_SCHEMA:
+            conn.execute(sql)
+    depot.upgrade()
+    depot.run(["SELECT siding.enable_feature('roles')", "ALTER TABLE pay ENABLE ROW LEVEL SECURITY", "INSERT INTO pay VALUES (900)"])
+    f.require(as_role(depot, "app", f"DELETE FROM {table}") == 1, "set-up: the delete failed")
+    (is_superuser, pay), = as_role(depot, "app", "TABLE log")
+    f.expect(not is_superuser, f"bound: the writer's code ran as a superuser, and read {pay} past a policy")
+
+
+@expected_failure
+@case("hole", "USHER-2")
+def cascade_runs_an_earlier_writers_trigger_as_a_superuser(f):
+    delete_as_an_earlier_writer(f, "jobs")
+
+
+@case("held")
+def plain_delete_runs_an_earlier_writers_trigger_with_its_own_rights(f):
+    delete_as_an_earlier_writer(f, "parts")

@@ -1,0 +1,51 @@
+"""What a depot's DROP OWNED, or its withdrawal of an option, does to another depot's grant."""
+
+from rig import case, expected_failure
+from steps_roles import JOBS, as_role, is_refused, users
+
+
+def apart(f, before, at_office, at_second):
+    office = f.add("office")
+    office.run([*JOBS, *users("ann", "bob"), *before])
+    second = f.add("second", [office])
+    f.settle()
+    second.cut()
+    office.run(at_office)
+    second.run(at_second)
+    second.heal()
+    f.settle()
+    return office, second
+
+
+def drop_owned_beside_a_default(f, has_it_before):
+    default = "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO ann"
+    office, _ = apart(f, [default.replace("SELECT", "INSERT")] * has_it_before, ["DROP OWNED BY ann"], [default])
+    office.run(["CREATE TABLE pay AS SELECT 900 AS amount"])
+    f.expect(is_refused(got := as_role(office, "ann", "TABLE pay")), f"revoked: the login reads {got} in a later table")
+
+
+@expected_failure
+@case("hole", "USHER-3")
+def drop_owned_loses_to_a_concurrent_first_default_privilege(f):
+    drop_owned_beside_a_default(f, has_it_before=False)
+
+
+@case("held")
+def drop_owned_beats_a_concurrent_second_default_privilege(f):
+    drop_owned_beside_a_default(f, has_it_before=True)
+
+
+def withdraw_an_option_beside_a_grant(f, before):
+    for node in apart(f, before, ["REVOKE GRANT OPTION FOR SELECT ON jobs FROM ann"], ["GRANT SELECT ON jobs TO ann"]):
+        f.expect((got := as_role(node, "ann", "TABLE jobs")) == [], f"granted: on {node.name} the login gets {got}")
+
+
+@expected_failure
+@case("wrong", "USHER-4")
+def withdrawal_of_an_option_takes_a_concurrent_plain_grant_away(f):
+    withdraw_an_option_beside_a_grant(f, [])
+
+
+@case("held")
+def withdrawal_of_an_option_leaves_a_repeated_plain_grant(f):
+    withdraw_an_option_beside_a_grant(f, ["GRANT SELECT ON jobs TO ann WITH GRANT OPTION"])
