@@ -51,6 +51,17 @@ def second_dump_does_not_give_the_superuser_a_definer_whose_owner_the_first_rest
     f.expect(is_refused(got := as_role(second, "clerk", "SELECT left(invite(), 4)")), f"no invite: {got}")
 
 
+@case("wrong", "BOUND-11")
+def view_that_names_columns_with_their_schemas_follows_a_rename_and_is_restored(f):
+    depot = f.add("depot")
+    depot.run(["CREATE SCHEMA auth", "CREATE TABLE auth.users AS SELECT 1 id, 'ann' AS login", "CREATE TABLE public.users AS SELECT 1 id, 'hers' AS phone",
+               "CREATE VIEW phones AS SELECT phone FROM public.users WHERE EXISTS (SELECT * FROM auth.users WHERE auth.users.id = public.users.id AND login = 'ann')",
+               "ALTER TABLE auth.users RENAME login TO name", "ALTER TABLE auth.users ADD phone text"])
+    new, complaint = restored(f, depot)
+    got = [answer(node, "TABLE phones") for node in (depot, new)]
+    f.expect(got == [[("hers",)]] * 2 and not complaint, f"same: {got} {complaint}")
+
+
 @case("wrong", "BOUND-8")
 def dumped_body_with_parameters_goes_on_calling_the_same_overload(f):
     depot = f.add("depot")
@@ -59,6 +70,16 @@ def dumped_body_with_parameters_goes_on_calling_the_same_overload(f):
     new, complaint = restored(f, depot)
     got = [answer(node, "SELECT zone(1)") for node in (depot, new)]
     f.expect(got == [[("numeric",)]] * 2 and not complaint, f"same: {got} {complaint}")
+
+
+@case("loss", "QUILL-6")
+def dump_restores_a_body_with_an_upsert(f):
+    """A dump has the routine before the key that its ON CONFLICT needs."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE counts (id int PRIMARY KEY, n int)", "INSERT INTO counts VALUES (1, 1)",
+               "CREATE PROCEDURE add(id int) BEGIN ATOMIC INSERT INTO counts VALUES (id, 1) ON CONFLICT (id) DO UPDATE SET n = counts.n + 1; END"])
+    new, complaint = restored(f, depot)
+    f.expect(not complaint and not new.state("CALL add(1)") and answer(new, "TABLE counts") == [("1", "2")], f"restores: {complaint}")
 
 
 @case("wrong", "OFFICE-3")
@@ -139,6 +160,20 @@ def listed_row_is_restored_by_inserts_that_pass_over_conflicts(f):
     depot, new = limits_with_a_listed_row(f), f.add("restored")
     errors = load(new, dump_of(depot, "--inserts", "--on-conflict-do-nothing"))
     f.expect((got := answer(new, "TABLE limits")) == [("1", "8", "3")], f"restores: {got} {errors}")
+
+
+@expected_failure
+@case("promise", "OFFICE-6")
+def listed_duplicates_are_restored_by_single_inserts_after_the_schema(f):
+    """Nothing tells the second of two duplicates from a second run of the restore, so it fails."""
+    depot, tablet = f.pair("CREATE TABLE parts (id int PRIMARY KEY)")
+    tablet.cut()
+    for node in depot, tablet:
+        node.run(["INSERT INTO parts VALUES (1)"])
+    tablet.heal()
+    f.sync()
+    errors = load(new := f.add("restored"), dump_of(depot, "--schema-only") + dump_of(depot, "--data-only", "--inserts"))
+    f.expect((got := answer(new, "TABLE parts")) == [("1",)] * 2, f"restores: {got} {errors}")
 
 
 @case("wrong", "OFFICE-9")

@@ -57,7 +57,7 @@ pub enum Round {
         /// Whether the depot could not go on from PostgreSQL's position.
         was_lost: bool,
     },
-    /// It has written nothing, since the schema changed meanwhile, another export passed it, or a row needs more care.
+    /// It has written nothing, since the schema or the login's rights changed meanwhile, another export passed it, or a row needs more care.
     Overtaken,
 }
 
@@ -104,6 +104,7 @@ impl Export {
             return Ok(Round::Overtaken);
         }
 
+        depot::keep_schema(&mut snapshot)?;
         depot::check_readable(&mut snapshot, &self.tables)?;
         let has_money = |table: &&Table| table.types.iter().any(|it| it.starts_with("money"));
         if !self.has_cents
@@ -122,6 +123,10 @@ impl Export {
         }
         let changes = after.as_ref().map(|it| depot::changes(&mut snapshot, it));
         let mut changes = changes.transpose()?.flatten();
+        // Rights are in no snapshot either, and the position tells of them.
+        if depot::position(&mut snapshot)? != position {
+            return Ok(Round::Overtaken);
+        }
         if let Some(changes) = changes.as_mut().filter(|_| retries) {
             for (table, id) in oversized::ids(&mut round)? {
                 changes.rows.entry(table).or_default().push(id);
@@ -158,11 +163,18 @@ impl Export {
             Ok(())
         };
         let copied = copy_all();
-        snapshot.rollback()?;
+        if copied.is_ok() && depot::position(&mut snapshot)? != position {
+            return Ok(Round::Overtaken);
+        }
 
         // A table that is newer than the snapshot is the next round's business.
-        let copied_tables = std::mem::replace(&mut self.tables, depot::tables(&mut self.depot)?);
-        if copied_tables.iter().any(|it| !self.tables.contains(it)) {
+        let lacks_any = |now: &[Table]| self.tables.iter().any(|it| !now.contains(it));
+        let was_schema_kept = copied.is_ok() && !lacks_any(&depot::kept_tables(&mut snapshot)?);
+        snapshot.rollback()?;
+        let tables_now = depot::tables(&mut self.depot)?;
+        let is_overtaken = !was_schema_kept && lacks_any(&tables_now);
+        self.tables = tables_now;
+        if is_overtaken {
             return Ok(Round::Overtaken);
         }
         // A name can go and come back within a round.

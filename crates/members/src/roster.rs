@@ -9,12 +9,12 @@ use parking_lot::Mutex;
 use siding_crdt::Level;
 use siding_store::{
     ColumnId, Dependency, Document, NodeId, NodeRole, RowKey, ScopeId, ScopeSet, Seq, Snapshot,
-    decode_given_up,
+    Week, decode_given_up,
 };
 
 use crate::admission::Enrolment;
 use crate::bookings::usable_slot;
-use crate::calendar::{CALENDAR, Heard, with_all_periods};
+use crate::calendar::{CALENDAR, Heard, Tablet, with_all_periods};
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
 use crate::depot::{Depot, DepotState, StatedPolicy};
 use crate::lapse::{Relinquishment, Standing};
@@ -352,30 +352,6 @@ impl Roster {
         }
     }
 
-    /// Whether the node of `history` has been revoked since `invite` was made. Both times are those of cells, so an invite
-    /// that was made in sight of the revocation is later, whatever the depots' clocks say.
-    fn is_barred(&self, history: &History, invite: InviteId) -> Result<bool> {
-        let Some(barred_at) = history.micros_of(layout::BARRED) else {
-            return Ok(false);
-        };
-        let row = &self.invite(invite)?.document;
-        // A booking may have been stated again later, but it is all that an invite of 0.6.0 has.
-        let made = row.cell(layout::OFFERED).or(row.cell(layout::BOOKING));
-        Ok(made.is_some_and(|cell| cell.version.time.micros < barred_at))
-    }
-
-    /// The invites on record that `node` is barred from, and that have yet to be revoked.
-    pub(crate) fn barred_invites(&self, node: NodeId) -> Result<Vec<InviteId>> {
-        let (history, mut barred) = (self.history(node)?, Vec::new());
-        for certificate in &history.certificates {
-            let invite = certificate.claim.invite;
-            if self.is_barred(&history, invite)? && self.objection(invite, node)?.is_none() {
-                barred.push(invite);
-            }
-        }
-        Ok(barred)
-    }
-
     /// The node that holds `invite`, unless depots have vouched for every key that has used it, and
     /// for that one first. Any node can put any time on a claim, and one that no depot has vouched for
     /// can change its name, so otherwise it may be a second key of the same thief.
@@ -447,7 +423,14 @@ impl Roster {
             false => regions.clone(),
         };
         let calendar = self.calendar()?;
-        let tablet = depot.is_none().then_some(certificate.claim.node);
+        let joined_at = history.joined_at(invite);
+        let joined_at = joined_at.unwrap_or(offer.issued_at.saturating_mul(1_000_000));
+        let tablet = depot.is_none().then(|| Tablet {
+            node: certificate.claim.node,
+            // A newcomer's level is not known yet, and 0.6.0 has no periods.
+            joined: (history.level != Level::SECOND)
+                .then(|| Week::of((joined_at / 1_000_000) as i64)),
+        });
         let holdings = self.holdings(calendar.as_ref(), &regions, tablet)?;
         let lasting = with_all_periods(calendar.as_ref(), lasting)?;
         Ok(Some(Member {
@@ -456,9 +439,7 @@ impl Roster {
             slot: usable_slot(offer.slot, &record.document),
             seat: certificate.seat(),
             inviter: offer.issuer,
-            joined_at: history
-                .joined_at(invite)
-                .unwrap_or(offer.issued_at.saturating_mul(1_000_000)),
+            joined_at,
             placeable: has_placed.then(|| lasting.clone()),
             holdings: holdings.due,
             readable: holdings.readable,
@@ -545,6 +526,8 @@ pub(crate) struct History {
     stated_policy: Option<StatedPolicy>,
     mark: Option<u32>,
     level: Level,
+    /// See [`layout::BARRED`].
+    pub bar: Option<u64>,
     /// When each statement was made, in microseconds since 1970.
     times: Vec<(ColumnId, u64)>,
 }
@@ -589,6 +572,7 @@ impl History {
                 stated_policy: document.value(layout::COPY_POLICY).and_then(decode),
                 mark: document.value(layout::ABSENT).and_then(decode),
                 level: (document.value(layout::LEVEL).and_then(decode)).unwrap_or(Level::FIRST),
+                bar: document.value(layout::BARRED).and_then(decode),
                 times,
             },
             |history, (next, _)| history.with(next),

@@ -73,8 +73,10 @@ impl Runner {
         calls: &Calls,
         parameters: &Parameters,
     ) -> DataStatement {
-        let full = self.with_full_names(statement, parameters);
-        let statement = full.as_ref().unwrap_or(statement);
+        let mut statement = statement.clone();
+        self.label_sources(&mut statement, parameters);
+        let full = self.with_full_names(&statement, parameters);
+        let statement = full.as_ref().unwrap_or(&statement);
         self.pinned_using(statement, calls, |it| Prepared::new(self, it, parameters))
     }
 
@@ -91,7 +93,10 @@ impl Runner {
             catalog: &self.catalog(),
             tables: plan.row_functions(),
         };
-        functions.statement(&mut statement);
+        // The fields of a whole row must go by the table's names, as they are now.
+        if !meaning.has_whole_rows() {
+            functions.statement(&mut statement);
+        }
         write_in_full(&mut statement, &meaning, |path, full| match full {
             FullName::Column {
                 source,

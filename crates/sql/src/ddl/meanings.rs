@@ -10,10 +10,11 @@ use siding_query::{Meaning, Parameters};
 use siding_syntax::ast::{
     self, ColumnAction, DataStatement, Definition as Written, EnumAction, Object, TableAction,
 };
-use siding_tables::catalog::{PolicyCondition, Routine, ViewQuery, has_whole_name};
+use siding_tables::catalog::{PolicyCondition, Routine, ViewQuery, has_whole_name, row_type_oid};
 use siding_tables::{Catalog, Database, Oid, Table, TableLock, Wait};
 use siding_values::{Context, Error, Result, SqlState, Type};
 
+use super::column::contains_type;
 use super::dependency::describe;
 use super::recheck::is_verdict;
 use super::{policy, statements};
@@ -99,19 +100,45 @@ fn all_texts(catalog: &Catalog) -> Vec<Text<'_>> {
 /// The texts that a statement could change the meaning of.
 enum AtStake<'a> {
     All,
-    /// Those with one of these names, which it gives, takes away or changes the columns of. A natural join may have any.
+    /// Those with one of these names, which it gives or takes away.
     Naming(Vec<&'a str>),
+    /// Those that can see the columns of a relation, which is called this. If anything else gives its rows, that is
+    /// any text with one of these names.
+    Seeing(Oid, &'a str, Vec<&'a str>),
 }
 
 impl<'a> AtStake<'a> {
     /// `None` for most statements. A new relation or type is in no text's way, since those are pinned.
-    fn of(statement: &'a Written) -> Option<Self> {
-        let names = match statement {
+    fn of(runner: &Runner, statement: &'a Written) -> Result<Option<Self>> {
+        let (relation, mut columns) = match statement {
             Written::Rename {
                 object: Object::Column { table, name },
                 new_name,
                 ..
-            } => vec![&table.name[..], name, new_name],
+            } => (table, vec![&name[..], new_name]),
+            Written::AlterTable(alter) => {
+                let columns = alter.actions.iter().filter_map(column_of);
+                (&alter.name, columns.collect())
+            }
+            _ => return Ok(Self::of_object(statement)),
+        };
+        if columns.is_empty() {
+            return Ok(None);
+        }
+        // The statement waits here, and not between the two bindings.
+        let locked = runner.lock_relation(relation, TableLock::AccessExclusive, Wait::Block)?;
+        let Some(oid) = locked.map(|it| it.oid()) else {
+            return Ok(None);
+        };
+        match gives_rows_elsewhere(&runner.catalog(), oid) {
+            true => columns.push("NATURAL"),
+            false => columns.clear(),
+        }
+        Ok(Some(Self::Seeing(oid, &relation.name, columns)))
+    }
+
+    fn of_object(statement: &'a Written) -> Option<Self> {
+        let names = match statement {
             Written::Rename {
                 object, new_name, ..
             } => vec![name_of(object)?, new_name],
@@ -120,10 +147,6 @@ impl<'a> AtStake<'a> {
                 object: object @ Object::Relation(ast::RelationKind::View, _),
                 ..
             } => vec![name_of(object)?],
-            Written::AlterTable(alter) => {
-                let columns = alter.actions.iter().filter_map(column_of);
-                columns.flat_map(|it| [&alter.name.name[..], it]).collect()
-            }
             Written::AlterEnum {
                 action: EnumAction::Rename { from, .. },
                 ..
@@ -143,16 +166,41 @@ impl<'a> AtStake<'a> {
         (!names.is_empty()).then_some(Self::Naming(names))
     }
 
-    fn has(&self, sql: &str) -> bool {
-        let Self::Naming(names) = self else {
-            return true;
+    fn has(&self, text: &Text) -> bool {
+        // A name with a quote is written with escapes.
+        let is_named = |name: &&str| {
+            name.contains(['"', '\'', '\\'])
+                || text.sql.contains(name) && has_whole_name(text.sql, name)
         };
-        // Such a name is written with escapes.
-        let is_in = |name: &str| {
-            name.contains(['"', '\'', '\\']) || sql.contains(name) && has_whole_name(sql, name)
-        };
-        names.iter().copied().chain(["NATURAL"]).any(is_in)
+        match self {
+            Self::All => true,
+            Self::Naming(names) => names.iter().any(is_named),
+            Self::Seeing(relation, name, columns) => {
+                let is_its_own = match text.kind {
+                    Kind::Policy(table, _) | Kind::Rule(table) => table.oid == *relation,
+                    Kind::Trigger(table) => table == *relation,
+                    Kind::Query(_) | Kind::Body(..) | Kind::Default => false,
+                };
+                is_its_own || is_named(name) || columns.iter().any(is_named)
+            }
+        }
     }
+}
+
+/// Whether a text can have a relation's columns without naming it: through a partition, or a function, a column or a type with its rows.
+fn gives_rows_elsewhere(catalog: &Catalog, relation: Oid) -> bool {
+    let has_rows = |ty: &Type| contains_type(ty, row_type_oid(relation));
+    let has_any = |fields: &[(String, Type)]| fields.iter().any(|(_, ty)| has_rows(ty));
+    let is_in_signature = |routine: &Routine| {
+        has_rows(&routine.returns) || routine.parameters.iter().any(|it| has_rows(&it.data_type))
+    };
+    let mut columns = catalog.tables().flat_map(|it| &it.columns);
+    let mut types = catalog.types().filter_map(|it| catalog.data_type(it.oid()));
+    catalog.was_partitioned(relation)
+        || catalog.functions().any(|it| is_in_signature(&it.routine))
+        || catalog.views().any(|it| has_any(&it.query.columns))
+        || columns.any(|it| has_rows(&it.data_type))
+        || types.any(|it| has_rows(&it))
 }
 
 /// `None` for the kinds that no text names.
@@ -188,24 +236,15 @@ impl Runner {
         statement: &Written,
         run: impl Fn() -> Result<T>,
     ) -> Result<T> {
-        let Some(at_stake) = AtStake::of(statement) else {
+        let Some(at_stake) = AtStake::of(self, statement)? else {
             return run();
         };
-        // It waits here, and not between the two bindings.
-        if let Written::AlterTable(ast::AlterTable { name, .. })
-        | Written::Rename {
-            object: Object::Column { table: name, .. },
-            ..
-        } = statement
-        {
-            self.lock_relation(name, TableLock::AccessExclusive, Wait::Block)?;
-        }
         let (mark, notices) = (self.mark(), self.session.notices.borrow().len());
         let committed =
             || Database::catalog_of(&self.engine().database.store().snapshot()).version();
         loop {
             let (version, catalog, mut before) = (committed(), self.catalog(), BTreeMap::new());
-            for text in all_texts(&catalog).iter().filter(|it| at_stake.has(it.sql)) {
+            for text in all_texts(&catalog).iter().filter(|it| at_stake.has(it)) {
                 // One that is broken already has nothing to lose, and the statement may be what mends it.
                 before.insert(text.place, self.verdict_on(text)?.ok());
             }
@@ -217,7 +256,7 @@ impl Runner {
             }
             let mut texts = all_texts(&catalog);
             texts.retain(|it| !(defined.contains(&it.place.0) && may_replace(statement, &it.kind)));
-            let is_new = |it: &Text| !before.contains_key(&it.place) && at_stake.has(it.sql);
+            let is_new = |it: &Text| !before.contains_key(&it.place) && at_stake.has(it);
             match self.first_change(&texts, &before)? {
                 None if !is_disturbed || !texts.iter().any(is_new) => return Ok(outcome),
                 Some((place, detail)) if !is_disturbed => {
