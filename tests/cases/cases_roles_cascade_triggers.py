@@ -1,6 +1,6 @@
 """Whose rights a trigger has when a foreign key's action fires it."""
 
-from rig import case, expected_failure
+from rig import case
 from steps_roles import as_role, users
 from steps_security import log_in
 
@@ -28,7 +28,6 @@ def delete_as_an_earlier_writer(f, table):
     f.expect(not is_superuser, f"bound: the writer's code ran as a superuser, and read {pay} past a policy")
 
 
-@expected_failure
 @case("hole", "USHER-2")
 def cascade_runs_an_earlier_writers_trigger_as_a_superuser(f):
     delete_as_an_earlier_writer(f, "jobs")

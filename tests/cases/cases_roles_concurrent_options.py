@@ -1,6 +1,6 @@
 """What a depot's DROP OWNED, or its withdrawal of an option, does to another depot's grant."""
 
-from rig import case, expected_failure
+from rig import case
 from steps_roles import JOBS, as_role, is_refused, users
 
 
@@ -24,7 +24,6 @@ def drop_owned_beside_a_default(f, has_it_before):
     f.expect(is_refused(got := as_role(office, "ann", "TABLE pay")), f"revoked: the login reads {got} in a later table")
 
 
-@expected_failure
 @case("hole", "USHER-3")
 def drop_owned_loses_to_a_concurrent_first_default_privilege(f):
     drop_owned_beside_a_default(f, has_it_before=False)
@@ -40,7 +39,6 @@ def withdraw_an_option_beside_a_grant(f, before):
         f.expect((got := as_role(node, "ann", "TABLE jobs")) == [], f"granted: on {node.name} the login gets {got}")
 
 
-@expected_failure
 @case("wrong", "USHER-4")
 def withdrawal_of_an_option_takes_a_concurrent_plain_grant_away(f):
     withdraw_an_option_beside_a_grant(f, [])
@@ -49,3 +47,13 @@ def withdrawal_of_an_option_takes_a_concurrent_plain_grant_away(f):
 @case("held")
 def withdrawal_of_an_option_leaves_a_repeated_plain_grant(f):
     withdraw_an_option_beside_a_grant(f, ["GRANT SELECT ON jobs TO ann WITH GRANT OPTION"])
+
+
+@case("wrong", "USHER-4")
+def withdrawal_of_an_option_takes_only_the_option_of_a_concurrent_first_grant(f):
+    nodes = apart(f, [], ["REVOKE GRANT OPTION FOR SELECT ON jobs FROM ann", "REVOKE ADMIN OPTION FOR bob FROM ann"],
+                  ["GRANT SELECT ON jobs TO ann WITH GRANT OPTION", "GRANT bob TO ann WITH ADMIN OPTION"])
+    for node in nodes:
+        got = node.rows("""SELECT has_table_privilege('ann', 'jobs', 'SELECT'), has_table_privilege('ann', 'jobs', 'SELECT WITH GRANT OPTION'),
+                           pg_has_role('ann', 'bob', 'MEMBER'), pg_has_role('ann', 'bob', 'MEMBER WITH ADMIN OPTION')""")
+        f.expect(got == [(True, False, True, False)], f"only the option: {node.name} has {got}")

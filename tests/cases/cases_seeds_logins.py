@@ -4,7 +4,7 @@ import subprocess
 import threading
 
 import psycopg
-from rig import Profile, case, connect, expected_failure, until
+from rig import Profile, case, connect, until
 from steps_roles import JOBS, users
 from steps_security import log_in
 
@@ -52,7 +52,6 @@ def join_beside_a_writer(f, uses_seed):
         client.join()
 
 
-@expected_failure
 @case("stuck", "USHER-1")
 def seeded_tablet_refuses_the_fleets_login_while_its_depot_is_written_to(f):
     join_beside_a_writer(f, uses_seed=True)
@@ -71,7 +70,6 @@ def sync_and_leave(f, uses_seed):
     f.expect(until(lambda: gets_in(tablet), 5, 1), "logs in: the tablet refuses the right password after wait_for_sync()")
 
 
-@expected_failure
 @case("stuck", "USHER-1")
 def seeded_tablet_that_leaves_after_wait_for_sync_refuses_the_fleets_login(f):
     sync_and_leave(f, uses_seed=True)

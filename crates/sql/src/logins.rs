@@ -73,7 +73,7 @@ impl Layer {
                     || is_known_only_here(grantor)
             }
             // Only the fleet's grants can be concurrent.
-            (_, Topic::Revoked { .. }) => false,
+            (_, Topic::Revoked { .. } | Topic::AdminOptionRevoked(_)) => false,
             (_, &Topic::MemberOf(group)) if is_own_role(group) => true,
             (Subject::Role(role), _) => is_own_role(role),
             (Subject::Object(_), _) => false,

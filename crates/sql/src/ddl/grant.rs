@@ -2,7 +2,7 @@
 
 mod lists;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use siding_syntax::ast::{self, FutureKind, GrantTarget, Object, RelationKind, RoutineKind};
@@ -535,6 +535,25 @@ impl Runner {
         let mut lists = Lists::new(rights, Subject::Object(object.oid), kind);
         *lists.items(Place::Whole) = items;
         self.state_lists(lists)
+    }
+
+    /// For DROP OWNED. Another depot may be giving the role its first default privilege, from any of these `creators`.
+    pub(super) fn revoke_unseen_default_privileges(
+        &self,
+        role: RoleId,
+        creators: &BTreeSet<RoleId>,
+    ) -> Result<()> {
+        let entry = Entry {
+            place: Place::Whole,
+            grantee: role,
+            grantor: OWNER,
+            privileges: Privileges::of(&Privilege::ALL.map(|it| it.0)),
+        };
+        for &creator in creators {
+            let lists = Lists::new(self.rights(), Subject::Role(creator), Kind::Table);
+            self.state_revocation(&lists, entry, Hold::Not)?;
+        }
+        Ok(())
     }
 
     /// For DROP OWNED: those of these roles, and what others' give them.

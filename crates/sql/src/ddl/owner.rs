@@ -4,6 +4,7 @@
 //! not at all, which comes to the same. Only a function needs the record, since a `SECURITY DEFINER` function that has none
 //! runs with its caller's rights. Those are the functions of the writers from before the feature, and of earlier releases.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use siding_syntax::ast;
@@ -330,6 +331,32 @@ impl Runner {
         Vec::from_iter(all.into_iter().filter_map(|it| self.owned(it, &catalog)))
     }
 
+    /// The first login, and the fleet's roles that own something, may create something or have default privileges.
+    /// To record something for every role at each DROP OWNED would cost the square of their number.
+    fn likely_creators(&self) -> BTreeSet<RoleId> {
+        let (rights, catalog) = (self.rights(), self.catalog());
+        let mut creators =
+            BTreeSet::from_iter(self.all_owned().iter().map(|it| rights.owner(it.oid)));
+        let schemas = catalog.schemas().map(|it| (it.oid, Kind::Schema));
+        for (object, kind) in schemas.chain([(DATABASE, Kind::Database)]) {
+            let acl = rights.acl(Subject::Object(object), Place::Whole, kind);
+            let may_create = acl
+                .iter()
+                .filter(|it| it.privileges.contains(Privilege::Create));
+            creators.extend(may_create.map(|it| it.grantee));
+        }
+        for (role, _) in rights.roles() {
+            if rights.has(role, Attribute::Superuser)
+                || !rights.places(Subject::Role(role)).is_empty()
+            {
+                creators.insert(role);
+            }
+        }
+        creators.retain(|it| is_fleets_role(*it) && rights.name(*it).is_some());
+        creators.extend(rights.name(ADMINISTRATOR).map(|_| ADMINISTRATOR));
+        creators
+    }
+
     /// The roles that REASSIGN OWNED or DROP OWNED names, if the current one may act as they.
     fn roles_to_clear(&self, written: &[ast::Role], verb: &str) -> Result<Vec<RoleId>> {
         let roles = written.iter().map(|it| self.role_id(it));
@@ -385,6 +412,10 @@ impl Runner {
             }
         }
         self.forget_default_privileges(&roles)?;
+        let creators = self.likely_creators();
+        for &role in &roles {
+            self.revoke_unseen_default_privileges(role, &creators)?;
+        }
         for policy in self.catalog().policies() {
             let left = Vec::from_iter(policy.roles.iter().copied().filter_map(others));
             if left.is_empty() {

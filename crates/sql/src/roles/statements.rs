@@ -8,7 +8,7 @@ use siding_tables::rights::{
 use siding_values::{Error, Result, Type, bail, error};
 
 use super::{is_member, needs_feature, undefined_role};
-use crate::logins::{Secret, Verifier, free_id, is_kept_off_depots};
+use crate::logins::{Layer, Secret, Verifier, free_id, is_kept_off_depots};
 use crate::runner::Runner;
 
 fn fact(role: RoleId, topic: Topic, value: Value) -> Fact {
@@ -351,7 +351,7 @@ impl Runner {
             ));
         }
         if only_admin_option {
-            return self.set_membership(member, group, old.min(Hold::Plainly));
+            return self.revoke_admin_option(member, group, old);
         }
         // This is how a login from before the feature becomes an ordinary role.
         if group == READ_ALL_DATA && rights.has(member, Attribute::Unbound) {
@@ -361,6 +361,19 @@ impl Runner {
             self.set_attribute(member, Attribute::Unbound, false)?;
         }
         self.set_membership(member, group, Hold::Not)
+    }
+
+    /// It leaves a concurrent membership, and takes only its option.
+    fn revoke_admin_option(&self, member: RoleId, group: RoleId, old: Hold) -> Result<()> {
+        if old != Hold::Not {
+            return self.set_membership(member, group, Hold::Plainly);
+        }
+        let subject = Subject::Role(member);
+        if Layer::of_topic(subject, &Topic::MemberOf(group)) != Layer::Fleet {
+            return Ok(());
+        }
+        let seen = Value::Seen(self.rights().latest_cells(subject));
+        self.state_again(fact(member, Topic::AdminOptionRevoked(group), seen), true)
     }
 
     /// `siding.allow_on_tablets`.

@@ -272,7 +272,10 @@ impl Runner {
                 let names = |entry: &Entry| entry.has(place, &item, privilege);
                 // A grant that no longer counts is cleared away, but only by a node that may.
                 let is_so = hold == counted.hold(privilege);
-                if hold != stated.hold(privilege) || lists.revoked.iter().any(|it| names(&it.0)) {
+                // To say of a withdrawn option that nothing is held would beat a concurrent plain grant too.
+                let is_revoked =
+                    (lists.revoked.iter()).any(|(entry, to)| names(entry) && hold == *to);
+                if hold != stated.hold(privilege) || is_revoked {
                     self.state_again(fact, is_so)?;
                 } else if lists.granted.iter().any(names) {
                     self.give_again(fact, is_so)?;

@@ -98,20 +98,25 @@ pub enum Topic {
         grantor: RoleId,
         privilege: Privilege,
     },
-    /// A `REVOKE`, which leaves at most `to` of each concurrent grant there, by any grantor. A table's covers its columns.
-    /// None replaces another.
+    /// A `REVOKE`, which leaves at most `to` of each concurrent grant there, by any grantor. That of the whole subject
+    /// covers all of its places. None replaces another.
     Revoked {
         place: Place,
         grantee: RoleId,
         privilege: Privilege,
         to: Hold,
     },
+    /// The same for `REVOKE ADMIN OPTION FOR` this group.
+    AdminOptionRevoked(RoleId),
 }
 
 impl Topic {
     /// Whether 0.7.0 can read it. Among the statements that it looks at, any other would make it pass over them all.
     pub(super) fn is_known_to_all(&self) -> bool {
-        !matches!(self, Self::Standing { .. } | Self::Revoked { .. })
+        !matches!(
+            self,
+            Self::Standing { .. } | Self::Revoked { .. } | Self::AdminOptionRevoked(_)
+        )
     }
 }
 

@@ -20,7 +20,14 @@ pub(super) struct Lineage {
     later: Vec<Vec<usize>>,
 }
 
-/// A [`Topic::Revoked`] of one grantee and privilege.
+/// What can be revoked from a subject's grantee, or from the subject.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Right {
+    Privilege(RoleId, Privilege),
+    Membership(RoleId),
+}
+
+/// A [`Topic::Revoked`] or a [`Topic::AdminOptionRevoked`].
 struct Revocation<'a> {
     cell: usize,
     place: Place,
@@ -29,7 +36,7 @@ struct Revocation<'a> {
 }
 
 #[derive(Default)]
-pub(super) struct Revocations<'a>(BTreeMap<(RoleId, Privilege), Vec<Revocation<'a>>>);
+pub(super) struct Revocations<'a>(BTreeMap<Right, Vec<Revocation<'a>>>);
 
 /// The cells that come before one cell, and those that come after it. It is among both.
 struct Relatives {
@@ -104,19 +111,22 @@ impl Lineage {
 impl<'a> Revocations<'a> {
     /// Gives false, and takes nothing, unless the statement is a revocation.
     pub fn add(&mut self, cell: usize, topic: &Topic, value: &'a Value) -> bool {
-        let (
-            &Topic::Revoked {
+        let Value::Seen(seen) = value else {
+            return false;
+        };
+        let (right, place, to) = match *topic {
+            Topic::Revoked {
                 place,
                 grantee,
                 privilege,
                 to,
-            },
-            Value::Seen(seen),
-        ) = (topic, value)
-        else {
-            return false;
+            } => (Right::Privilege(grantee, privilege), place, to),
+            Topic::AdminOptionRevoked(group) => {
+                (Right::Membership(group), Place::Whole, Hold::Plainly)
+            }
+            _ => return false,
         };
-        let all = self.0.entry((grantee, privilege)).or_default();
+        let all = self.0.entry(right).or_default();
         all.push(Revocation {
             cell,
             place,
@@ -128,22 +138,22 @@ impl<'a> Revocations<'a> {
 
     /// Takes from what is so of a topic all that a concurrent revocation covers.
     pub fn limit(&self, topic: &Topic, stated: &mut Stated, lineage: &Lineage) {
-        let (
-            &Topic::Grant {
+        let (right, place) = match *topic {
+            Topic::Grant {
                 place,
                 grantee,
                 privilege,
                 ..
-            },
-            Value::Held { hold, .. },
-        ) = (topic, &mut stated.value)
-        else {
+            } => (Right::Privilege(grantee, privilege), place),
+            Topic::MemberOf(group) => (Right::Membership(group), Place::Whole),
+            _ => return,
+        };
+        let Value::Held { hold, .. } = &mut stated.value else {
             return;
         };
         let mut statements = None;
-        for revocation in self.0.get(&(grantee, privilege)).into_iter().flatten() {
-            let covers = revocation.place == place
-                || matches!((revocation.place, place), (Place::Whole, Place::Column(_)));
+        for revocation in self.0.get(&right).into_iter().flatten() {
+            let covers = [place, Place::Whole].contains(&revocation.place);
             if !covers || *hold <= revocation.to {
                 continue;
             }
