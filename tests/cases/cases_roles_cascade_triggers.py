@@ -1,7 +1,9 @@
 """Whose rights a trigger has when a foreign key's action fires it."""
 
+import subprocess
+
 from rig import case, expected_failure
-from steps_roles import as_role, users
+from steps_roles import as_role, url_for, users
 from steps_security import log_in
 
 WRITERS_SCHEMA = [
@@ -37,3 +39,25 @@ def cascade_runs_an_earlier_writers_trigger_as_a_superuser(f):
 @case("held")
 def plain_delete_runs_an_earlier_writers_trigger_with_its_own_rights(f):
     delete_as_an_earlier_writer(f, "parts")
+
+
+def delete_after_a_restore(f, has_owner):
+    """The manual says that an object whose owner is missing lends none of the restoring login's rights."""
+    source, target = f.add("source"), f.add("target")
+    source.run([*users("app"), "GRANT CREATE ON SCHEMA public TO app", "SET ROLE app", *WRITERS_SCHEMA, "GRANT ALL ON jobs, log, pay TO PUBLIC"])
+    target.run(users("ann") + users("app") * has_owner)
+    dump = subprocess.run(["pg_dump", url_for(source)], check=True, capture_output=True).stdout
+    subprocess.run(["psql", "-q", url_for(target)], input=dump, check=True, capture_output=True)
+    f.require(as_role(target, "ann", "DELETE FROM jobs") == 1, "set-up: the delete failed")
+    f.expect(not target.one("SELECT is_superuser FROM log"), "lends nothing: the missing owner's code ran as a superuser")
+
+
+@expected_failure
+@case("hole", "USHER-2")
+def cascade_runs_a_missing_owners_restored_trigger_as_a_superuser(f):
+    delete_after_a_restore(f, has_owner=False)
+
+
+@case("held")
+def cascade_runs_a_restored_trigger_as_its_tables_owner(f):
+    delete_after_a_restore(f, has_owner=True)
