@@ -6,8 +6,8 @@
 
 **Cause.** A grant counted only if it went back to the owner by options. The other two were not written.
 
-**Fix.** Such grants are marked as [standing](../revocations.md#grants-that-outlast-their-grantors-option). `ADD COLUMN` checks the type, and a referential action fires triggers as the owner of their table. The first version did so for any trigger, which would have given a superuser's rights to one that a writer of 0.6.0 had planted. So their functions must have recorded owners.
+**Fix.** Such grants are marked as [standing](../revocations.md#grants-that-outlast-their-grantors-option). `ADD COLUMN` checks the type, and a referential action fires triggers as the owner of their table. The first version did so for any trigger, which would have given a superuser's rights to one that a writer of 0.6.0 had planted. So their functions must have recorded owners, and the table's must be no superuser ([USHER-2](usher-2-a-cascade-lent-a-superuser-to-an-old-trigger.md)).
 
 **Test.** `--case EXCUSE-10`.
 
-**Cost, and what is left.** `USAGE` on a type is still not checked in expressions.
+**Cost, and what is left.** `USAGE` on a type is still not checked in expressions. On a superuser's table a cascade's triggers still run as the caller, which is on purpose. One case of `--case EXCUSE-10` is expected to fail for that.

@@ -6,6 +6,6 @@
 
 **Cause.** The first fix of [EXCUSE-10](excuse-10-privileges-differed-from-postgresqls.md) fired every trigger as the table's owner, and a table from before roles counts as a superuser's.
 
-**Fix.** Only if the table's trigger functions all have recorded owners.
+**Fix.** The first attempt asked only that the table's trigger functions have recorded owners. A table that was restored without its owner still lent the restorer's rights. So a cascade now never lends a superuser's, and a restored trigger function whose owner is missing has no recorded one.
 
 **Test.** `--case USHER-2`.

@@ -2,7 +2,7 @@
 
 import psycopg
 
-from rig import case
+from rig import case, expected_failure
 from steps_client import url_of
 from steps_definitions import outcome
 from steps_photos import postgres
@@ -105,15 +105,25 @@ def new_column_needs_usage_on_its_type(f):
                       "ALTER TABLE jobs ADD one grade", "ALTER TABLE jobs ADD many grade[]", "ALTER TABLE jobs ADD other serial"])
 
 
-@case("promise", "EXCUSE-10")
-def cascade_fires_before_triggers_as_the_tables_owner(f):
+def cascade_on_tables_of_a_role(f, attribute):
     note = "CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.notes VALUES (TG_WHEN, current_user); RETURN OLD; END'"
-    as_postgresql(f, ["SET ROLE boss", "CREATE TABLE jobs (id int PRIMARY KEY)", "CREATE TABLE steps (job int REFERENCES jobs ON DELETE CASCADE)",
+    as_postgresql(f, [f"ALTER ROLE boss {attribute}", "SET ROLE boss", "CREATE TABLE jobs (id int PRIMARY KEY)", "CREATE TABLE steps (job int REFERENCES jobs ON DELETE CASCADE)",
                       "CREATE TABLE notes (moment text, who text)", note, "CREATE TRIGGER early BEFORE DELETE ON steps FOR EACH ROW EXECUTE FUNCTION note()",
                       "INSERT INTO jobs VALUES (1), (2)", "INSERT INTO steps VALUES (1), (2)", "GRANT SELECT, DELETE ON jobs TO ann",
                       "SET ROLE ann", "DELETE FROM jobs WHERE id = 1", "SELECT current_user::text", "SET ROLE boss", "GRANT INSERT ON notes TO ann",
                       "CREATE TRIGGER late AFTER DELETE ON steps FOR EACH ROW EXECUTE FUNCTION note()", "SET ROLE ann", "DELETE FROM jobs", "RESET ROLE",
                       "SELECT * FROM notes ORDER BY 1, 2"])
+
+
+@case("promise", "EXCUSE-10")
+def cascade_fires_before_triggers_as_the_tables_owner(f):
+    cascade_on_tables_of_a_role(f, "NOSUPERUSER")
+
+
+@expected_failure
+@case("promise", "EXCUSE-10")
+def cascade_fires_before_triggers_as_an_owner_that_is_a_superuser(f):
+    cascade_on_tables_of_a_role(f, "SUPERUSER")
 
 
 @case("promise", "LOOSE-5")

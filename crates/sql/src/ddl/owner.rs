@@ -16,7 +16,7 @@ use siding_tables::rights::{
     Topic, Value, is_fleets_role, is_own_role,
 };
 use siding_tables::{Oid, TableLock, Wait};
-use siding_values::{Error, Result, bail, error};
+use siding_values::{Error, Result, Type, bail, error};
 
 use super::authorize::Owned;
 use crate::roles::{Authority, Definer, permission_denied};
@@ -153,8 +153,8 @@ impl Runner {
         }
     }
 
-    /// Whom a foreign key's action fires a table's triggers as, if not as the current role. Any writer from before the feature may
-    /// have made a function that has no recorded owner, so such a one gets nobody's rights but its caller's.
+    /// Whom a foreign key's action fires a table's triggers as, if not as the current role. It is never a superuser, whose are all
+    /// tables that have lost their owner or never had one. Nor does a function that has no recorded owner get anybody's rights.
     pub fn owner_for_triggers(&self, table: Oid) -> Option<RoleId> {
         let catalog = self.catalog();
         let triggers = catalog.triggers(table);
@@ -163,7 +163,9 @@ impl Runner {
         }
         let rights = self.rights();
         let have_owners = (triggers.iter()).all(|it| rights.stated_owner(it.function).is_some());
-        have_owners.then(|| rights.owner(table))
+        let owner = rights.owner(table);
+        let is_superuser = owner == ADMINISTRATOR || rights.has(owner, Attribute::Superuser);
+        (have_owners && !is_superuser).then_some(owner)
     }
 
     /// The name that is `current_user` in a function which has no recorded owner. Only a superuser changes one without taking it over.
@@ -204,7 +206,9 @@ impl Runner {
                 self.refuse_unless_restoring(unknown)?;
                 // It must not come to lend the rights of whoever restores it.
                 return match self.catalog().definition(object) {
-                    Some(Definition::Function(it)) if it.routine.security_definer => {
+                    Some(Definition::Function(it))
+                        if it.routine.security_definer || it.routine.returns.is(&Type::TRIGGER) =>
+                    {
                         self.state(owned_by(object, None))
                     }
                     Some(Definition::View(view)) => self.store_lending_nothing(view),
