@@ -4,6 +4,7 @@
 //! not at all, which comes to the same. Only a function needs the record, since a `SECURITY DEFINER` function that has none
 //! runs with its caller's rights. Those are the functions of the writers from before the feature, and of earlier releases.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use siding_syntax::ast;
@@ -15,7 +16,7 @@ use siding_tables::rights::{
     Topic, Value, is_fleets_role, is_own_role,
 };
 use siding_tables::{Oid, TableLock, Wait};
-use siding_values::{Error, Result, bail, error};
+use siding_values::{Error, Result, Type, bail, error};
 
 use super::authorize::Owned;
 use crate::roles::{Authority, Definer, permission_denied};
@@ -152,8 +153,8 @@ impl Runner {
         }
     }
 
-    /// Whom a foreign key's action fires a table's triggers as, if not as the current role. Any writer from before the feature may
-    /// have made a function that has no recorded owner, so such a one gets nobody's rights but its caller's.
+    /// Whom a foreign key's action fires a table's triggers as, if not as the current role. It is never a superuser, whose are all
+    /// tables that have lost their owner or never had one. Nor does a function that has no recorded owner get anybody's rights.
     pub fn owner_for_triggers(&self, table: Oid) -> Option<RoleId> {
         let catalog = self.catalog();
         let triggers = catalog.triggers(table);
@@ -162,7 +163,9 @@ impl Runner {
         }
         let rights = self.rights();
         let have_owners = (triggers.iter()).all(|it| rights.stated_owner(it.function).is_some());
-        have_owners.then(|| rights.owner(table))
+        let owner = rights.owner(table);
+        let is_superuser = owner == ADMINISTRATOR || rights.has(owner, Attribute::Superuser);
+        (have_owners && !is_superuser).then_some(owner)
     }
 
     /// The name that is `current_user` in a function which has no recorded owner. Only a superuser changes one without taking it over.
@@ -203,7 +206,9 @@ impl Runner {
                 self.refuse_unless_restoring(unknown)?;
                 // It must not come to lend the rights of whoever restores it.
                 return match self.catalog().definition(object) {
-                    Some(Definition::Function(it)) if it.routine.security_definer => {
+                    Some(Definition::Function(it))
+                        if it.routine.security_definer || it.routine.returns.is(&Type::TRIGGER) =>
+                    {
                         self.state(owned_by(object, None))
                     }
                     Some(Definition::View(view)) => self.store_lending_nothing(view),
@@ -330,6 +335,32 @@ impl Runner {
         Vec::from_iter(all.into_iter().filter_map(|it| self.owned(it, &catalog)))
     }
 
+    /// The first login, and the fleet's roles that own something, may create something or have default privileges.
+    /// To record something for every role at each DROP OWNED would cost the square of their number.
+    fn likely_creators(&self) -> BTreeSet<RoleId> {
+        let (rights, catalog) = (self.rights(), self.catalog());
+        let mut creators =
+            BTreeSet::from_iter(self.all_owned().iter().map(|it| rights.owner(it.oid)));
+        let schemas = catalog.schemas().map(|it| (it.oid, Kind::Schema));
+        for (object, kind) in schemas.chain([(DATABASE, Kind::Database)]) {
+            let acl = rights.acl(Subject::Object(object), Place::Whole, kind);
+            let may_create = acl
+                .iter()
+                .filter(|it| it.privileges.contains(Privilege::Create));
+            creators.extend(may_create.map(|it| it.grantee));
+        }
+        for (role, _) in rights.roles() {
+            if rights.has(role, Attribute::Superuser)
+                || !rights.places(Subject::Role(role)).is_empty()
+            {
+                creators.insert(role);
+            }
+        }
+        creators.retain(|it| is_fleets_role(*it) && rights.name(*it).is_some());
+        creators.extend(rights.name(ADMINISTRATOR).map(|_| ADMINISTRATOR));
+        creators
+    }
+
     /// The roles that REASSIGN OWNED or DROP OWNED names, if the current one may act as they.
     fn roles_to_clear(&self, written: &[ast::Role], verb: &str) -> Result<Vec<RoleId>> {
         let roles = written.iter().map(|it| self.role_id(it));
@@ -385,6 +416,10 @@ impl Runner {
             }
         }
         self.forget_default_privileges(&roles)?;
+        let creators = self.likely_creators();
+        for &role in &roles {
+            self.revoke_unseen_default_privileges(role, &creators)?;
+        }
         for policy in self.catalog().policies() {
             let left = Vec::from_iter(policy.roles.iter().copied().filter_map(others));
             if left.is_empty() {
