@@ -1,6 +1,6 @@
 """A revocation that is refused leaves the depots at work."""
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_sync import DEFECTS, founder
 
 
@@ -25,7 +25,6 @@ def revoke_a_shared_name(f, is_live_one_first):
         f.expect(False, f"takes writes: 15 s after the refusal the live depot says {answer(live, insert)}")
 
 
-@expected_failure
 @case("stuck", "USHER-5")
 def refused_revocation_stops_a_depot_with_a_dead_predecessor(f):
     revoke_a_shared_name(f, is_live_one_first=True)

@@ -114,6 +114,11 @@ pub(crate) fn require_words<'a>(
     let census = node.authority.census()?;
     let mut remaining = Vec::from_iter(census.depots.iter().map(|it| it.node));
     remaining.retain(|it| !named.contains(it) && !node.authority.has_left(it));
+    // Of several with one name, any that is absent should fail the call before a live one has stopped for it.
+    leaving.sort_by_cached_key(|depot| {
+        let connection = node.peers.lock().connection_to(depot.node).cloned();
+        connection.map(|it| it.line.reading().heard_at)
+    });
     for depot in leaving {
         let word = ask_for_word(node, depot.node, &remaining, is_cancelled);
         word.ok_or_else(|| Error::AbsentDepot(name.to_owned()))?
