@@ -1,47 +1,72 @@
 # Second readings of the checks that changed for 0.8.0
 
-A test, case or checker may be changed only if someone else finds the new one as strict. This reading was made by a model that wrote none of the changes.
-It covers de6f7cdb to a3540550, and 5ba6daa4. Added tests and removed marks of expected failures are left out. No Rust was built, and a verdict comes from reading unless it names a run.
+A test, case or checker may be changed only if someone else finds the new one as strict. Both readings were made by models that wrote none of the changes.
+The first covers de6f7cdb to a3540550, and the second goes on to caf4eeec. Added tests and removed marks of expected failures are left out.
+No Rust was built, and a verdict comes from reading unless it names a run.
 
-## Changed checks
+## Not accepted
 
-| Check | What changed, and why | Verdict |
+| Check | What changed | Why it is weaker | What would mend it |
+| --- | --- | --- | --- |
+| `Run.week` of the seeded ageing run | A mate that is not in sync after 60 s is excused if it waits for word of moved rows. The first reading found that this also fitted a move between regions. Now it fits only the mate's own. | It still excuses a fault of the product, REST-10, which has an expected failure. | Fix REST-10, and drop the excuse. |
+| The simulation's ledger | A version that two transactions share proves neither. The first reading found that it could show with neither whole. `find_torn` and `find_half` now catch that. | `find_shown_without` still ignores such a write. | Report one whose writers all wrote in a scope that is lacking. |
+| The lab's mixed fault run | "Previous" now means 0.7.0. | As the first reading found, CI's run no longer meets 0.6.0. | Add a run beside 0.6.0. |
+| The day of `delivered_through` | A node may see a jump of the clock 4 s late, where it was 2 s. | In those two seconds a date may also be a whole jump ahead, which lateness does not explain. | There, allow only a date that is behind. |
+| `record.py` | Dismissing a closed row's entry may fail with `55P03`. The manual got that rule in the same commit. | It is allowed on tablets too, which owe `55000`. | Allow it only on depots. |
+| `bulk_change_for_a_tablet` | It repeats `siding.check()` for 60 s if the connection fails (LEFT-18). | A restart for any reason passes, in BRINK-3's cases and on the large disk too. | Repeat only in the control that met LEFT-18, and only if the log shows a restart for room. |
+| RECORD-3's case | It is run by hand. CI has one that counts bytes. | CI no longer judges the CPU of rescheduled jobs, and that cost still grows (SEASON-103). | Put it back in CI, where its control judges CPU too. |
+| The random twins of late values | They skip the steps that show CELL-6, which has expected failures. | Once a table has any generated column or added default, no column is copied at all. They also draw 40 migrations each time, so every seed has another workload. | Skip only copies of such a column, and stop drawing once the count is reached. |
+
+## Accepted after a repair
+
+| Check | The first reading | Now |
 | --- | --- | --- |
-| `sector_of_an_older_segment` (STRATA-3) | It compares two segments without their checksums, which now differ between any two files. | **Weaker.** It no longer skips a group whose checksum is in the sector before. It passed in two of two runs on 0.7.0, which has the bug. With the group inside one sector it failed there. |
-| `wipe_is_cut_short` (SHUNT-17) | It puts the files back beside a whole marker, because a kill raced with the marker's write. | **Weaker.** The empty marker of 0.7.0 has no test, and today's program keeps that node's files. |
-| `Run.week` of the seeded ageing run | A mate that is not in sync after 60 s is excused if it waits for word of moved rows (REST-10). Its neighbour then calls, and both must sync. | **Weaker.** The message also fitted a move between regions, so only a wait for rows that have moved within the mate's own region is excused now. REST-10 has an expected failure, which shows that very message. |
-| `Run.act` of the same | The model changes only once `COMMIT` has answered. | Stricter. It compares the confirmed commits with those kept, and a vanished row excuses only three errors. |
-| The simulation's ledger | A change of period has the version after the location that it replaces (RECORD-2). A version that two transactions share proves neither. | As strict on the version. **Weaker** on a shared one, which could show although neither transaction was whole. `find_torn` and `find_half` now require that one of them is. |
-| `Simulation::salvaging` | It has no compaction, so that seeds replay. | **Weaker.** Its pinned seeds take other paths, so they are not known to fail without their fixes. |
-| `an_update_that_a_salvage_has_announced_again_...` | Its set-up asks for a deleted row and not a collected one, since the fix keeps the tombstone. | As strict. The tombstone must go in the end. |
-| `lost_move_takes_two_tablets_updates_and_children` | It waits for the release's merge, since its earlier wait was true at once. | Stricter. |
-| `by_held_cursor` | Plain statements replace the driver's cursor, whose `CLOSE` hid the error of `COMMIT`. | As strict. Both cases failed on 0.7.0. |
-| The lab's `rescope` and `pause_sync` | They skip a node that takes no logins yet. | As strict. That node must still agree at the end. |
-| The lab's folders and named faults | Every failed run keeps its folder. A fault in `--faults` must happen. | Stricter. A run that names none, as in CI, is not checked for that. |
-| Cases pinned to 0.6.0, and twins by `@also_beside` | "Previous" now means 0.7.0. | As strict. But three cases of a depot that is too old, in `cases_releases_upgrading.py`, failed in a run beside 0.7.0, which is never too old. |
-| The lab's mixed fault run, and `crew_of_two_releases_returns_to_a_failing_depot` | They follow "previous" to 0.7.0. | **Weaker.** They no longer meet 0.6.0, with which 0.8.0 syncs. |
-| Upgrades' cases with `@begins_on`, the rolling ones among them | Each names its release and runs in CI. They were skipped without a program. | Stricter. |
-| The saved fleet of 0.7.0 | It gains a role, a policy and a table that ages. Earlier fleets are as they were. | Stricter. |
-| The segments' sample and forgery tests | They give the file's number or salt. The sample of format 12 is unchanged. | As strict. |
-| `unsupported.sql` | Its view is now `(give()).b`, since a rename under the earlier form is followed. | As strict. |
-| The calendar's unit test, and the switch for the store's invariants | Answers have another type. Slow assertions are on. | As strict, and stricter. |
-| `restore_and_back_up`, `words_lost`, `drop_after_a_doubt`, `overwrite_what_passed_a_lock` | A longer wait for a start, a row read as one text, and two parameters with the old defaults. | As strict. |
-| The 309 reported cases | They were filed by topic, and four helpers pinned to 0.6.0. Their syntax trees were compared with the originals'. | As strict, but for STRATA-3. |
+| `sector_of_an_older_segment` (STRATA-3) | It passed twice on 0.7.0, which has the bug. | As strict. It picks a group inside one sector, and failed in two of two runs on 0.7.0 by serving the old value. |
+| `wipe_is_cut_short` (SHUNT-17) | The empty marker of 0.7.0 had no test. | As strict. That marker has an expected failure and a known issue. |
+| The pinned seeds of `Simulation::salvaging` | Without compaction they took other paths. | As strict. They run both ways. With compaction they depend on timing, as they did before. |
+| `crew_of_two_releases_returns_to_a_failing_depot` | It no longer met 0.6.0. | Stricter. It runs beside both releases. |
+| Three cases of a depot that is too old | They failed beside 0.7.0, which is never too old. | As strict. They are pinned to 0.6.0. |
+
+## Accepted at the first reading
+
+| Check | What changed | Verdict |
+| --- | --- | --- |
+| `Run.act` of the seeded ageing run | The model changes only once `COMMIT` has answered. | Stricter. |
+| The ledger's version of a change of period | It follows the location that it replaces (RECORD-2). | As strict. |
+| `an_update_that_a_salvage_has_announced_again_...` | It asks for a deleted row and not a collected one. | As strict. The tombstone must go in the end. |
+| `lost_move_takes_two_tablets_updates_and_children` | It waits for the release's merge. | Stricter. |
+| `by_held_cursor` | Plain statements replace the driver's cursor. | As strict. Both cases failed on 0.7.0. |
+| The lab's `rescope` and `pause_sync` | They skip a node that takes no logins yet. | As strict. It must still agree at the end. |
+| The lab's folders and named faults | A failed run keeps its folder. A fault in `--faults` must happen. | Stricter. CI's runs name none. |
+| Cases pinned to 0.6.0, twins, `@begins_on`, and the saved fleet of 0.7.0 | Each names its release and runs in CI. The fleet has more in it. | As strict, or stricter. |
+| The segments' samples, `unsupported.sql`, the calendar's unit test, the store's invariants, and four cases' helpers | They follow changed types and forms, or wait longer for a start. | As strict. |
+| The 309 reported cases | They were filed by topic. Their syntax trees were compared with the originals'. | As strict, but for STRATA-3. |
+
+## Accepted at the second reading
+
+| Check | What changed | Verdict |
+| --- | --- | --- |
+| The lab's `revoke` | It invites after the revocation, which now bars earlier invites (TRACE-8). | As strict. Only three other faults still use the invites of a restored depot. |
+| `upgraded_fleet_keeps_its_logins_...` | Earlier logins are checked before the policy is made, and may not alter a table. | As strict. It had asserted REST-4 itself. Another case checks such a login under a policy. |
+| WARDEN-6's case | It plants both bodies before roles are enabled. | Stricter. Both must be refused, and so must a later replacement. |
+| The comparison of roles | It has its first workload again, and creates PostgreSQL's roles in the order of Siding's OIDs. | Stricter. It does not compare which of two equally near groups grants, given the same order of creation. |
+| The scripts' client | It reads again after `EINTR`. | As strict. A time-out still fails. |
+| `months.py`, `fleet.py`, and two helpers' arguments | An invite outlasts the clock's jumps, and nodes get the switch for invariants. | As strict. |
+| The testers' cases | Only SHUNT-17's was changed after its first commit. | See above. |
 
 ## Checks that were loosened for 0.7.0
 
-| Id | Now | Verdict |
+| Id | The first reading | Now |
 | --- | --- | --- |
-| LOOSE-1 | A twin of the upgrade under load has no deletes, and allows no repair. | **Still loose.** With deletes, any repair passes. |
-| LOOSE-2 | The mate of an absent tablet is still left out of the week's sync. | **Still loose**, while REST-10 is open. |
-| LOOSE-3 | A late child is excused only if the tablet lists it as an orphan. | As strict as the manual's promise. No spoiler tries it. |
-| LOOSE-4 | CI runs `seasons.py --upgrade` again. | As strict. |
-| LOOSE-5 | The comparison of roles still gives groups no grant option. | **Still loose** at a3540550. The form in 4f56f363 is as strict. |
-| LOOSE-6 | The day of `delivered_through` is checked, and there are three spoilers. | Stricter, and **still a little loose.** After a jump of a week, an error of one day passes. |
-| LOOSE-7 | The three seeds are pinned, but run without compaction. | **Still loose.** No test is known to fail for STORE-407. |
-| LOOSE-8 | A case shows that the switch for dying at an `fsync` kills. | Stricter. The recorded runs still do not count their faults. |
-| LOOSE-9 | A merge is harmed at seven steps again. About half of the cases that were run by hand are in CI. | As strict. Power cuts among segments and SEASONS-6's case take about a minute, and are **still run by hand**. |
-| LOOSE-10 | LIMIT-13's test demands that a transaction shows before what it only read. | Accepted. That order was never promised, and the test adds two checks of agreement. The proof rests on the requirements, since the manual promises agreement only between nodes with the same scopes. |
-| LOOSE-11 | A copied tablet must refuse for 60 s again. The 168 days have a reason: a visit is carried once more while its defect is there. | As strict. |
-| LOOSE-11, c0244f9f | A test of nine minutes' age got a link that is ten times slower. | Accepted. Its assertions are unchanged, and a fast link gets other steps by design. |
-| LOOSE-12 | The simulations of two releases and of ageing still run 28 and 32 of 80 seeds. | **Still loose.** |
+| LOOSE-1 | Loose. With deletes, the upgrade under load allows any repair. A twin without them allows none. | **Still loose.** |
+| LOOSE-2 | Loose. The mate of an absent tablet is left out of the week's sync. | **Still loose**, while REST-10 is open. |
+| LOOSE-3 | As strict as the manual. A late child is excused only if it is listed as an orphan. | Closed. No spoiler tries it. |
+| LOOSE-4 | As strict. CI runs `seasons.py --upgrade` again. | Closed. |
+| LOOSE-5 | Loose. Groups got no grant option. | Closed. |
+| LOOSE-6 | After a jump of a week, an error of one day passed. | That is caught, since only whole jumps are allowed. **A little loose** for the two seconds above. |
+| LOOSE-7 | Loose. No test was known to fail for STORE-407. | **Unproved.** The seeds have compaction again, and there is a directed test. Neither was run without the fix. |
+| LOOSE-8 | Stricter. A case shows that the switch for dying at an `fsync` kills. | **Partly loose.** The recorded runs do not count their faults. |
+| LOOSE-9 | As strict. A merge is harmed at seven steps again. | Power cuts among segments and SEASONS-6's case are **still run by hand**. |
+| LOOSE-10 | Accepted. The order that LIMIT-13's test demanded was never promised. The proof rests on the requirements. | Closed. |
+| LOOSE-11 | As strict. A copied tablet must refuse for 60 s again, and the 168 days and the slower link have reasons. | Closed. |
+| LOOSE-12 | Loose. Two simulations ran 28 and 32 of 80 seeds. | Closed. Both run all 80. |
