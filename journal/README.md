@@ -114,7 +114,7 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [What a change of type drops](rounding-casts.md)
 - [Saving rows before a merge erases them](saving-before-a-merge.md), and [keeping dropped rows until they are safe](escrow.md)
 - [A claim says what its author ended](accounts.md)
-- [Roles, privileges and row security](roles.md)
+- [Roles, privileges and row security](roles.md), and [revocations that beat what they cover](revocations.md)
 - [One change of the schema at a time](schema-ownership.md)
 - [The check after a fork](schema-forks.md)
 - [Who may change the schema](schema-rights.md)
@@ -157,6 +157,7 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [The promise checks](promise-checks.md), [those of 0.3.0](promise-checks-0.3.md) and [those of 0.6.0](promise-checks-0.6.md)
 - [An independent check of 0.7.0's changes to sync](sync-checks.md)
 - [A second reading of the tests that changed for 0.4.0](second-reading.md), and [for 0.6.0](second-reading-0.6.md)
+- [Second readings of the checks that changed for 0.8.0](second-readings-0.8.md)
 - [Which limits stand](limits-that-stand.md)
 - [What the bug pages had left](remainders.md), and [the evidence for the open bugs](open-reports.md)
 - [What became of each known bug and limit of 0.4.0](account.md)
@@ -166,7 +167,7 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [A manual for strangers](manual.md)
 - [The work that followed 0.4.0](after-0.4.0.md)
 - [Independent tests since 0.4.0](independent-tests.md)
-- [Putting 0.6.0 together](making-0.6.0.md), and [0.7.0](making-0.7.0.md)
+- [Putting 0.6.0 together](making-0.6.0.md), [0.7.0](making-0.7.0.md) and [0.8.0](making-0.8.0.md)
 - [What the fixes after 0.4.0 cost](cost-of-fixes.md)
 - [Running on other kernels](platforms.md), and [on ARM, on Windows and inside an application](embedding.md)
 - [The main job at full size](full-size.md)

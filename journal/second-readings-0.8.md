@@ -11,10 +11,17 @@ No Rust was built, and a verdict comes from reading unless it names a run.
 | `Run.week` of the seeded ageing run | A mate that is not in sync after 60 s is excused if it waits for word of moved rows. The first reading found that this also fitted a move between regions. Now it fits only the mate's own. | It still excuses a fault of the product, REST-10, which has an expected failure. | Fix REST-10, and drop the excuse. |
 | The simulation's ledger | A version that two transactions share proves neither. The first reading found that it could show with neither whole. `find_torn` and `find_half` now catch that. | `find_shown_without` still ignores such a write. | Report one whose writers all wrote in a scope that is lacking. |
 | The lab's mixed fault run | "Previous" now means 0.7.0. | As the first reading found, CI's run no longer meets 0.6.0. | Add a run beside 0.6.0. |
+| RECORD-3's case | It is run by hand. CI has one that counts bytes. | CI no longer judges the CPU of rescheduled jobs, and that cost still grows (SEASON-103). | Put it back in CI, where its control judges CPU too. |
+
+## Mended as the second reading asked
+
+The author of each change made the repair in the last column. Nobody has read it since.
+
+| Check | What changed | Why it was weaker | The repair |
+| --- | --- | --- | --- |
 | The day of `delivered_through` | A node may see a jump of the clock 4 s late, where it was 2 s. | In those two seconds a date may also be a whole jump ahead, which lateness does not explain. | There, allow only a date that is behind. |
 | `record.py` | Dismissing a closed row's entry may fail with `55P03`. The manual got that rule in the same commit. | It is allowed on tablets too, which owe `55000`. | Allow it only on depots. |
 | `bulk_change_for_a_tablet` | It repeats `siding.check()` for 60 s if the connection fails (LEFT-18). | A restart for any reason passes, in BRINK-3's cases and on the large disk too. | Repeat only in the control that met LEFT-18, and only if the log shows a restart for room. |
-| RECORD-3's case | It is run by hand. CI has one that counts bytes. | CI no longer judges the CPU of rescheduled jobs, and that cost still grows (SEASON-103). | Put it back in CI, where its control judges CPU too. |
 | The random twins of late values | They skip the steps that show CELL-6, which has expected failures. | Once a table has any generated column or added default, no column is copied at all. They also draw 40 migrations each time, so every seed has another workload. | Skip only copies of such a column, and stop drawing once the count is reached. |
 
 ## Accepted after a repair
@@ -63,7 +70,7 @@ No Rust was built, and a verdict comes from reading unless it names a run.
 | LOOSE-3 | As strict as the manual. A late child is excused only if it is listed as an orphan. | Closed. No spoiler tries it. |
 | LOOSE-4 | As strict. CI runs `seasons.py --upgrade` again. | Closed. |
 | LOOSE-5 | Loose. Groups got no grant option. | Closed. |
-| LOOSE-6 | After a jump of a week, an error of one day passed. | That is caught, since only whole jumps are allowed. **A little loose** for the two seconds above. |
+| LOOSE-6 | After a jump of a week, an error of one day passed. | That is caught, since only whole jumps are allowed. |
 | LOOSE-7 | Loose. No test was known to fail for STORE-407. | **Unproved.** The seeds have compaction again, and there is a directed test. Neither was run without the fix. |
 | LOOSE-8 | Stricter. A case shows that the switch for dying at an `fsync` kills. | **Partly loose.** The recorded runs do not count their faults. |
 | LOOSE-9 | As strict. A merge is harmed at seven steps again. | Power cuts among segments and SEASONS-6's case are **still run by hand**. |

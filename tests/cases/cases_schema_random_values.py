@@ -71,12 +71,16 @@ class Twins:
 
     def migrate(self, count, has_late_write=False):
         """An `UPDATE` that fills a column does not reach late rows. So it copies no column that such a row has without writing it (CELL-6)."""
-        has_unwritten = bool(self.columns("attgenerated <> ''"))
+        unwritten = set(self.columns("attgenerated <> ''"))
         for _ in range(40):
+            if count == 0:
+                break
             sql = self.migration()
-            if count > 0 and not (has_late_write and has_unwritten and "UPDATE" in sql) and self.on_both(sql):
+            copied = re.search(r"UPDATE \$T SET \w+ = (\w+)", sql)
+            if not (has_late_write and copied and copied[1] in unwritten) and self.on_both(sql):
                 count -= 1
-                has_unwritten |= " ADD " in sql and ("DEFAULT" in sql or "GENERATED" in sql)
+                unwritten.update(re.findall(r" ADD (\w+) [^;]*(?:DEFAULT|GENERATED)", sql))
+                unwritten.update(new for old, new in re.findall(r"RENAME (\w+) TO (\w+)", sql) if old in unwritten)
 
     def write(self):
         rng, columns = self.rng, self.columns("attgenerated = ''")

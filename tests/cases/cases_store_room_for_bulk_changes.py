@@ -4,7 +4,7 @@ import time
 
 from rig import Profile, answer, case, errors, expected_failure, until
 from steps_sizes import NOTES
-from steps_store import small_disk
+from steps_store import log, small_disk
 
 READINGS = ["CREATE TABLE readings (id int PRIMARY KEY, region int NOT NULL, mm int, note text)", "CREATE INDEX ON readings (mm)",
             "SELECT siding.set_scope_column('readings', 'region')"]
@@ -15,14 +15,16 @@ def whole_folder_mb(node):
 
 
 def check_between_restarts(node):
-    """A large merge can make a node on such a disk restart once it has ended (LEFT-18)."""
+    """A large merge can make a node on such a disk restart once it has ended (LEFT-18). No other restart is excused."""
     end = time.monotonic() + 60
-    while str(found := answer(node, "SELECT * FROM siding.check()")).startswith(("ERROR 57P0", "ERROR None")) and time.monotonic() < end:
+    while str(found := answer(node, "SELECT * FROM siding.check()")).startswith(("ERROR 57P0", "ERROR None")):
+        if "compaction is running out of room" not in log(node) or time.monotonic() > end:
+            break
         time.sleep(0.5)
     return found
 
 
-def bulk_change_for_a_tablet(f, change, times, writer="depot", rows=300_000):
+def bulk_change_for_a_tablet(f, change, times, writer="depot", rows=300_000, may_restart=False):
     f.opts.tablet_cache_mb = "256"
     depot, tablet = f.pair(NOTES, *READINGS)
     {"depot": depot, "tablet": tablet}[writer].run(
@@ -39,7 +41,8 @@ def bulk_change_for_a_tablet(f, change, times, writer="depot", rows=300_000):
         has_come = until(lambda: answer(tablet, "SELECT count(*) FROM notes") == [("1",)], 60, 0.5)
         f.expect(has_come, f"converges: with a folder of {whole_folder_mb(tablet)} MB on a disk of {folder * times}, the tablet gets nothing: {errors(tablet)}")
         if has_come:
-            f.expect(not (found := check_between_restarts(tablet)), f"siding.check: the tablet is not sound: {found}")
+            found = check_between_restarts(tablet) if may_restart else answer(tablet, "SELECT * FROM siding.check()")
+            f.expect(not found, f"siding.check: the tablet is not sound: {found}")
         tablet.stop()
 
 
@@ -60,7 +63,7 @@ def tablet_on_the_recommended_disk_takes_the_drop_of_a_table(f):
 @case("held")
 def tablet_on_the_recommended_disk_takes_an_update_of_its_rows(f):
     """The same, but the depot updates a column of each row."""
-    bulk_change_for_a_tablet(f, "UPDATE readings SET mm = mm + 1", 4)
+    bulk_change_for_a_tablet(f, "UPDATE readings SET mm = mm + 1", 4, may_restart=True)
 
 
 @case("held")

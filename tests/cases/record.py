@@ -1356,7 +1356,7 @@ class Checker:
             node, kind = self.nodes[e["node"]], e.get("kind") or e.get("in") or e["field"]
             allowed = ordinary | expected.get(kind, set()) | ({"58000", "08007"} if node["quorum"] else set()) | ({"53100", "58030"} if node["on_tmpfs"] else set())
             allowed |= {"42501", "23503", "58P01"} if e["node"] == "roamer" else set()
-            needs_schema = kind in ("schema", "migrate") or (kind == "dismiss" and e.get("of_row") in closable and any(t0 < e.get("t1", 0) for t0 in rules))
+            needs_schema = kind in ("schema", "migrate") or (kind == "dismiss" and e["node"].startswith("depot") and e.get("of_row") in closable and any(t0 < e.get("t1", 0) for t0 in rules))
             allowed |= {"55P03"} if needs_schema and "the right to change the schema" in e.get("error", "") else set()
             is_closed = 'table "later" that is closed until' in e.get("error", "") and any(t0 < e.get("t1", 0) for t0 in rules)
             allowed |= {"55000"} if kind == "later" and is_closed else set()

@@ -146,8 +146,9 @@ class Checker:
             jumps = [(it["from"] % DAY - date % DAY, it["days"]) for it in self.of["jump"] if it["from"] % DAY <= snapshot["date"] % DAY]
             day = self.run["date"] // DAY + sum(days for after, days in jumps if after < 0)
             errors = {0}
-            for days in (days for after, days in jumps if after > -4):
-                errors = {it + sign * days for it in errors for sign in (-1, 0, 1)}
+            for after, days in jumps:
+                signs = (-1, 0, 1) if after > -2 else (-1, 0) if after > -4 else (0,)
+                errors = {it + sign * days for it in errors for sign in signs}
             if date // DAY - day not in errors:
                 self.broke("D117", (snapshot["node"], name, "day"), f"{where} says that {name} is at day {date // DAY:.0f}, and not {day:.0f}")
         through = {name: date % DAY for name, date in snapshot.get("delivered", ())}

@@ -1,0 +1,56 @@
+# Putting 0.8.0 together
+
+Independent tests of 0.7.0 had found about 140 bugs. This stretch took the losses, the false answers of "safe", the holes and the wrong answers first, in families, with one model for each family.
+No speed work was done, and next to nothing was timed. All verdicts are model-labelled.
+
+| Family | Its rule |
+| --- | --- |
+| Salvage and collection | [Absence may hide, and only a witness may erase](witnesses.md) |
+| Safe, delivered and stored | [A head is no proof of rows](holes-and-vouchers.md), and [only the author knows what it owes](the-authors-word.md) |
+| Ageing | [A row is judged by its own values](judging-rows.md) |
+| Offline work and migrations | [A value needs no cell](values-without-cells.md), and [an expression means what its author meant](authors-of-expressions.md) |
+| Stored SQL and dumps | [A text binds to the same tree, or the DDL is refused](stored-meanings.md) |
+| Rights | [A revocation is recorded as it was stated](revocations.md) |
+
+## What the testers found
+
+Three models tested 0.7.0 anew, for 40 to 50 minutes each. Others were each given one group of fixes to break. Most of those ended before their 30 minutes, on a machine that was overloaded.
+
+| Tested | Bugs | Found | Caused by the fixes |
+| --- | --- | --- | --- |
+| The core, with a record of clients under faults | TALLY | 7 | |
+| Clients and connectors | PLUG | 9 | |
+| The operator's tools | YARD | 12 | |
+| Disks, salvage and revocation | SHUNT-11 to 18 | 8 | 4 |
+| Stored SQL, cursors and the feed | QUILL | 8 | 4 |
+| What counts as safe | PAWL | 9 | 4 |
+| Ageing | TITHE | 5 | 4 |
+| Late values and plans | LEDGE | 10 | 8 |
+
+So a rule for a family did not keep fixes from causing bugs: over half of what those testers found was new. Most of that was a needless refusal, wait or entry, where a rule had erred on the safe side.
+TITHE-1 and LEDGE-2 were not. The fixes of those finds had little testing by others.
+
+## Wrong guesses
+
+- **Cells' times are no logical clock.** The first bar on a revoked node's invites compared two of them, and a clock that was 30 s fast locked a tablet out ([SHUNT-11](bugs/SHUNT-11-a-fast-clock-bars-new-invites.md)).
+- **A seed cannot just leave rows out.** Without the verifiers, a seeded tablet took no login while its depot was busy. That fix of GRANT-13 was undone.
+- **One record cannot serve two readers that must err in opposite ways** ([PAWL-1](bugs/PAWL-1-a-backup-with-no-record-is-replaced.md)).
+
+## Tests that failed, and why
+
+| Test | Cause |
+| --- | --- |
+| The fault run of seed 30 | It invited a tablet and then revoked it, which now bars that invite. It invites afterwards. |
+| `a_repair_crosses_a_chain_of_nodes_within_a_minute` | The first fix of SYNC-991 left a child in the wrong scope. |
+| The saved fleets of 0.1.0 and 0.2.0 | A [bug of 0.7.0](bugs/UPGRADE-30-a-replaced-function-vanished.md), which the new check of DDL turned into a refusal. |
+| Three cases that rename a view of 0.3.0 | That check took the view's rewritten text for a change of meaning. |
+| Three cases of a depot that is too old | "Previous" had become 0.7.0, which has every feature. They name 0.6.0. |
+| `record.py` | Its checker did not know that dismissing a closed row's entry needs the right to change the schema. |
+| A control of BRINK-3 | The tablet restarts for room just after the merge (LEFT-18), on 0.7.0 too. |
+| Two cases of ageing, and its simulation | They ran on a fix that was half done. |
+| RECORD-3's case | It measures CPU, which still grows (SEASON-103). |
+| The script `first_statement_takes_the_snapshot` | A read failed long before its time-out. We infer a signal, and the client now reads again. |
+| `nodes_agree_with_a_model_of_the_merge_rule` | **Not known.** It failed once on an overloaded machine, and its message was cut off. It then passed 12 times. |
+| `a_lost_log_with_only_local_rows_is_listed_although_...` | **Not known.** It failed once on an unfinished build, and passed 324 times on another. |
+
+[The second readings](second-readings-0.8.md) have each check that was changed, and those that are still loose.
