@@ -96,7 +96,7 @@ impl Undo<'_> {
     /// The dropped columns that are older than one which the table still has.
     fn replaced_columns(&self, table: Oid) -> Result<Vec<Replaced>> {
         let (catalog, latest) = (self.by.catalog(), self.by.latest());
-        let (mut live, mut dropped) = (Vec::new(), Vec::new());
+        let (mut live, mut dropped, mut births) = (Vec::new(), Vec::new(), Vec::new());
         for (column, is_dropped) in catalog.columns_ever(table) {
             let definition = latest
                 .stored
@@ -105,15 +105,19 @@ impl Undo<'_> {
             let creator = definition.cell(ColumnId::LOCATION).map(|it| it.version);
             let columns = if is_dropped { &mut dropped } else { &mut live };
             let drop = definition.cell(stored::DROPPED);
-            let was_there = creator.is_none_or(|it| it.time.micros <= self.applied_at)
-                && drop.is_none_or(|it| it.version.time.micros >= self.applied_at);
-            columns.push((column, creator, was_there));
+            let dropped_at = drop.map_or(u64::MAX, |it| it.version.time.micros);
+            births.push((column.number, creator.map_or(0, |it| it.time.micros)));
+            columns.push((column, creator, dropped_at));
         }
         dropped.retain(|(old, creator, _)| {
             live.iter()
                 .any(|it| it.0.number > old.number && it.1 != *creator)
         });
-        let replaced = dropped.into_iter().map(|(column, _, was_there)| {
+        let replaced = dropped.into_iter().map(|(column, creator, dropped_at)| {
+            // One that came after the transaction matters only if a younger column can have been filled from it.
+            let may_matter = creator.is_none_or(|it| it.time.micros <= self.applied_at)
+                || (births.iter()).any(|(number, at)| *number > column.number && *at <= dropped_at);
+            let was_there = dropped_at >= self.applied_at && may_matter;
             let cells = column.storage.history.cells(column.oid);
             let is_null_without_cell = column.generated.is_none()
                 && column.storage.fill.is_none()
