@@ -6,6 +6,6 @@
 
 **Cause.** By reading: the fix of AGE-17 moves only the timeless children of the replaced rows (`Replacer::timeless`). Their own timeless children stay in the region, and so keep their ancestors.
 
-**Open.**
+**Fix.** The replacement moves the descendants that have no time at any depth.
 
 **Tests.** `--case TITHE-3`.

@@ -6,6 +6,6 @@
 
 **Cause.** The tablet judged only its inserts, for fear of bringing back what a mate had closed.
 
-**Fix.** It judges all rows with unheard writes in those periods, and what its own unheard rows elsewhere in the region refer to. A row that a mate has closed meanwhile stays for one more quarter.
+**Fix.** It judges the rows in those periods whose time, exception or keys it has written unheard, and what its own unheard rows elsewhere in the region refer to. A row that a mate has closed meanwhile stays for one more quarter.
 
 **Tests.** `--case EXCUSE-4`.

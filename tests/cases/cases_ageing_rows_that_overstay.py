@@ -1,5 +1,5 @@
 """Old rows that nothing needs, and that are on the tablets all the same."""
-from rig import case, expected_failure
+from rig import case
 from steps_periods import RULE, SCHEMA, comes_back, ids, passes, two_depots
 from steps_sync import leave
 
@@ -17,7 +17,6 @@ def ages_an_earlier_family(f, time):
     f.expect(shown == [[], [], []], f"leaves: after 37 weeks, the tablet has the visits, readings and marks {shown}")
 
 
-@expected_failure
 @case("promise", "TITHE-3")
 def an_earlier_row_leaves_although_its_child_and_grandchild_have_no_time(f):
     ages_an_earlier_family(f, "NULL")
@@ -45,7 +44,6 @@ def returns_with_a_note(f, is_open):
     f.expect(ids(other, "visits") == [], "stays away: 20 weeks after it was closed, the visit is back on another tablet")
 
 
-@expected_failure
 @case("promise", "TITHE-4")
 def a_late_note_on_a_row_that_was_closed_meanwhile_does_not_bring_it_back(f):
     returns_with_a_note(f, True)

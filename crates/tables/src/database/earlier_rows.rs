@@ -15,6 +15,7 @@ use siding_store::{
 use siding_values::Result;
 
 use super::Database;
+use super::carrying::rows::Row;
 use super::carrying::{AgeingStep, carry_listed, needed_among};
 use super::moving::itinerary::Itinerary;
 use super::transaction::Isolation;
@@ -353,8 +354,28 @@ impl Replacer<'_> {
             })
     }
 
+    /// The store takes the followers of a timeless child along, but no descendant that has a rule.
+    fn add_timeless_descendants(&mut self) -> Result<()> {
+        let mut generation = Vec::from_iter(self.timeless.iter().copied());
+        for _ in 0..DEPTH_MAX {
+            let children = self.snapshot.stored.children(&generation);
+            generation.clear();
+            Row::read_each(self.snapshot, &children.map_err(from_store)?, |row| {
+                if row.scope == self.call.region && row.due().is_none() {
+                    generation.push(row.key);
+                    self.timeless
+                        .extend((!row.is_follower()).then_some(row.key));
+                }
+                Ok(())
+            })?;
+            generation.sort_unstable();
+        }
+        Ok(())
+    }
+
     /// Returns the draft, and how many rows it ages.
     fn finish(mut self) -> Result<(WriteSet, u64)> {
+        self.add_timeless_descendants()?;
         let children = self.new_parents.keys().chain(&self.timeless);
         for &child in BTreeSet::from_iter(children) {
             let row = self.snapshot.stored.document(child).map_err(from_store)?;

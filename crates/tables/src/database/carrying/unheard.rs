@@ -3,9 +3,9 @@
 //! The head office could not judge by those, and may be down. So each tablet that has them does, before it lets the periods go. It judges no
 //! other row, since a mate may have closed that in a period which this tablet is no longer sent.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use siding_store::{Dot, NodeId, RowKey, ScopeId, TableId, WriterId};
+use siding_store::{ColumnId, Dot, NodeId, RowKey, ScopeId, TableId, WriterId};
 use siding_values::Result;
 
 use super::AgeingStep;
@@ -14,8 +14,8 @@ use super::rows::Row;
 use crate::database::Database;
 use crate::errors::from_store;
 use crate::read::snapshot::Snapshot;
-use crate::schema::catalog::Table;
-use crate::schema::retention;
+use crate::schema::catalog::{Table, mentions_column};
+use crate::schema::{retention, scopes};
 
 impl Database {
     /// Carries those rows of the cut-off `periods` that must stay by what a node has written after the time which `heard` gives for it
@@ -73,14 +73,15 @@ impl Database {
     }
 }
 
-/// Calls `visit` for the rows of `tables` that a node has written in `scope` after the time which `since` gives for it.
+/// Calls `visit` for the rows of `tables` in which a node has written a [deciding cell](deciding_cells) in `scope`, after the time
+/// which `since` gives for it.
 fn for_each_written<'a>(
     snapshot: &'a Snapshot,
     (scope, tables): (ScopeId, &[TableId]),
     since: impl Fn(NodeId) -> u64,
     mut visit: impl FnMut(Row<'a>) -> Result<()>,
 ) -> Result<()> {
-    let stored = &snapshot.stored;
+    let (stored, mut deciding) = (&snapshot.stored, BTreeMap::new());
     for head in stored.heads(scope, WriterId::MIN..=WriterId::MAX) {
         let (writer, head) = head.map_err(from_store)?;
         let since = since(head.origin.node);
@@ -96,12 +97,40 @@ fn for_each_written<'a>(
         keys.sort_unstable();
         keys.dedup();
         Row::read_each(snapshot, &keys, |row| {
-            let mut cells = row.document.all_cells_in(scope);
-            let is_unheard =
-                cells.any(|it| it.place.writer == writer && it.version.time.micros > since);
-            drop(cells);
+            let deciding = deciding.entry(row.table.oid);
+            let deciding = deciding.or_insert_with(|| deciding_cells(row.table));
+            let is_unheard = row.document.all_cells_in(scope).any(|cell| {
+                cell.place.writer == writer
+                    && cell.version.time.micros > since
+                    && deciding.contains(&cell.column)
+            });
             if is_unheard { visit(row) } else { Ok(()) }
         })?;
     }
     Ok(())
+}
+
+/// The cells whose write can make a row of `table` stay, or one that it refers to. After any other, the head office's verdict stands.
+fn deciding_cells(table: &Table) -> Vec<ColumnId> {
+    let mut positions = scopes::deciding_columns(table).to_vec();
+    for (_, key) in table.foreign_keys() {
+        positions.extend(&key.columns);
+    }
+    if let Some(rule) = &table.retention {
+        positions.extend(table.position_of(rule.time_column));
+        let unless = rule.unless.as_deref();
+        for (position, column) in table.columns.iter().enumerate() {
+            if unless.is_some_and(|sql| mentions_column(sql, &column.name)) {
+                if column.generated.is_some() {
+                    // Any column may be one of its inputs.
+                    positions.extend(0..table.columns.len());
+                }
+                positions.push(position);
+            }
+        }
+    }
+    let cells = positions.iter().map(|it| table.columns[*it].storage.cell);
+    cells
+        .chain([ColumnId::LOCATION, ColumnId::RELOCATION])
+        .collect()
 }
