@@ -24,8 +24,8 @@ Carrying reads no clock any more. It used to, so that no write could slip in bet
 | The head office's clock is ahead | Ask a peer's clock before each step | Periods must leave while all tablets are away, and a wrong start precedes any connection. |
 | | Bring back what is young by its own clock | A clock that was reset would send the tablets every row that there has been. |
 | | **The same, if a peer's clock agrees** | It takes two wrong clocks to do harm. |
-| What a tablet judges | Every unheard row of its regions | A crew's week is a million rows. |
-| | **Those in the periods that leave, and its own referrers** | A mate's references are that mate's to keep. |
+| What a tablet judges | Every row with an unheard write, and what its own refer to | Built, and undone: its stale copies [revived deleted rows](bugs/TITHE-5-a-returning-tablet-revives-a-deleted-row-on-its-mate.md) on its mates. |
+| | **Those whose location or time was written unheard** | A row that it has only reopened waits for the head office. |
 
 ## What went wrong
 

@@ -6,6 +6,6 @@
 
 **Cause.** `carry_unheard` now judges every row with an unheard write, by the tablet's own copy. An overdue tablet is not sent the period's later writes, so `unless` still holds there.
 
-**Fix.** A tablet judges a row only if its unheard write was of the location, the time, a key to another row, or a column of `unless`. After such a write its copy of the other columns may still be stale, and the row then stays for one more quarter.
+**Fix.** That of [TITHE-5](TITHE-5-a-returning-tablet-revives-a-deleted-row-on-its-mate.md).
 
 **Tests.** `--case TITHE-4`.

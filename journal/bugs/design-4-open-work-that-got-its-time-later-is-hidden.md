@@ -6,6 +6,6 @@
 
 **Cause.** The tablet judged only rows whose insert was in the period.
 
-**Fix.** It judges every row there whose location, time, exception or keys were written unheard by the head office. If its carry fails, as on a full disk, the period now stays until that succeeds.
+**Fix.** It judges every row there whose location or time was written unheard by the head office. If its carry fails, as on a full disk, the period now stays until that succeeds.
 
 **Tests.** `--case DESIGN-4`.

@@ -6,6 +6,7 @@
 
 **Cause.** The tablet judged only its inserts, for fear of bringing back what a mate had closed.
 
-**Fix.** It judges the rows in those periods whose time, exception or keys it has written unheard, and what its own unheard rows elsewhere in the region refer to. A row that a mate has closed meanwhile stays for one more quarter.
+**Open.** We had the tablet also carry the rows that it had reopened or referred to unheard, and both cases passed. But its copy is stale, so that revived deleted rows on its mates
+([TITHE-5](TITHE-5-a-returning-tablet-revives-a-deleted-row-on-its-mate.md)), which is worse. A fix needs a carry that mates hold back until a depot has cleared it, as they do a fetch.
 
 **Tests.** `--case EXCUSE-4`.

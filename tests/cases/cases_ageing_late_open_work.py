@@ -109,6 +109,7 @@ def open_work_stays_that_only_a_regional_depot_had_at_the_cut_off(f):
     all_agree(f, office, east, tablet, mate, rows=("1", "1", "", "1", "1"))
 
 
+@expected_failure
 @case("wrong", "EXCUSE-4")
 def work_that_was_reopened_offline_stays_while_the_head_office_is_down(f):
     office, *others = go_away(f, [work(1)], ["UPDATE defects SET closed_at = NULL", work(3)])
@@ -117,6 +118,7 @@ def work_that_was_reopened_offline_stays_while_the_head_office_is_down(f):
     all_agree(f, office, *others, rows=("19", "19", "9", "19", "19"))
 
 
+@expected_failure
 @case("wrong", "EXCUSE-4")
 def work_that_was_referred_to_offline_stays_while_the_head_office_is_down(f):
     office, *others = go_away(f, [work(1)], ["INSERT INTO bans VALUES (2, 3, 1)", work(3)])

@@ -28,10 +28,20 @@ def returns_to_its_mate(f, late_work):
     comes_to(f, "the head office mends it", mate, "SELECT id FROM visits WHERE is_open", [("3",)], 30)
 
 
-@expected_failure
 @case("wrong", "TITHE-5")
 def a_late_note_does_not_revive_a_deleted_row_on_a_mate(f):
     returns_to_its_mate(f, "UPDATE visits SET note = 'late'")
+
+
+@case("wrong", "TITHE-5")
+def a_late_reopening_does_not_revive_a_deleted_row_on_a_mate(f):
+    returns_to_its_mate(f, "UPDATE visits SET is_open = false WHERE id = 1; COMMIT; UPDATE visits SET is_open = true WHERE id = 1")
+
+
+@expected_failure
+@case("wrong", "SEASON-104")
+def late_open_work_does_not_revive_the_deleted_row_that_it_refers_to_on_a_mate(f):
+    returns_to_its_mate(f, "UPDATE visits SET follows = 1 WHERE id = 3")
 
 
 @case("held")
