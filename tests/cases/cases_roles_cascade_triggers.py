@@ -61,3 +61,28 @@ def cascade_runs_a_missing_owners_restored_trigger_as_a_superuser(f):
 @case("held")
 def cascade_runs_a_restored_trigger_as_its_tables_owner(f):
     delete_after_a_restore(f, has_owner=True)
+
+
+def delete_after_two_owners(f, owners):
+    """Everybody may use each table that the trigger does."""
+    office = f.add("office")
+    office.run([*users("ann", "bob", "app"), *WRITERS_SCHEMA, "GRANT ALL ON jobs, parts, log, pay TO PUBLIC"])
+    second = f.add("second", [office])
+    f.settle()
+    second.cut()
+    for node, owner in zip((office, second), owners, strict=True):
+        node.rows(f"ALTER TABLE parts OWNER TO {owner}")
+    second.heal()
+    f.settle()
+    f.expect((got := as_role(office, "app", "DELETE FROM jobs")) == 1, f"deletes: the login gets {got}, and the superuser {office.state('DELETE FROM jobs')}")
+
+
+@expected_failure
+@case("stuck", "USHER-8")
+def cascade_fails_once_two_depots_have_given_the_child_different_owners(f):
+    delete_after_two_owners(f, ("ann", "bob"))
+
+
+@case("held")
+def cascade_works_once_two_depots_have_given_the_child_one_owner(f):
+    delete_after_two_owners(f, ("ann", "ann"))

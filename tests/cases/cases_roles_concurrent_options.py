@@ -49,3 +49,31 @@ def withdrawal_of_an_option_takes_a_concurrent_plain_grant_away(f):
 @case("held")
 def withdrawal_of_an_option_leaves_a_repeated_plain_grant(f):
     withdraw_an_option_beside_a_grant(f, ["GRANT SELECT ON jobs TO ann WITH GRANT OPTION"])
+
+
+def grant_again(f, is_office_previous):
+    """A revocation has beaten a grant on a column. The office has heard of both, and grants it again."""
+    grant = "GRANT SELECT (note) ON jobs TO ann"
+    office = f.add("office", previous=is_office_previous)
+    office.run([*JOBS, *users("ann")])
+    second, third = f.add("second", [office], previous=False), f.add("third", [office], previous=False)
+    f.settle()
+    third.cut()
+    second.rows("REVOKE SELECT ON jobs FROM ann")
+    third.rows(grant)
+    third.heal()
+    f.settle()
+    office.rows(grant)
+    f.settle()
+    f.expect((got := as_role(second, "ann", "SELECT note FROM jobs")) == [], f"granted: the login gets {got}")
+
+
+@expected_failure
+@case("wrong", "USHER-9")
+def later_grant_on_a_depot_of_the_previous_release_does_nothing(f):
+    grant_again(f, is_office_previous=True)
+
+
+@case("held")
+def later_grant_on_a_depot_of_this_release_works(f):
+    grant_again(f, is_office_previous=False)
