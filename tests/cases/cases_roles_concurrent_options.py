@@ -1,6 +1,6 @@
 """What a depot's DROP OWNED, or its withdrawal of an option, does to another depot's grant."""
 
-from rig import case
+from rig import case, expected_failure
 from steps_roles import JOBS, as_role, is_refused, users
 
 
@@ -57,3 +57,31 @@ def withdrawal_of_an_option_takes_only_the_option_of_a_concurrent_first_grant(f)
         got = node.rows("""SELECT has_table_privilege('ann', 'jobs', 'SELECT'), has_table_privilege('ann', 'jobs', 'SELECT WITH GRANT OPTION'),
                            pg_has_role('ann', 'bob', 'MEMBER'), pg_has_role('ann', 'bob', 'MEMBER WITH ADMIN OPTION')""")
         f.expect(got == [(True, False, True, False)], f"only the option: {node.name} has {got}")
+
+
+def grant_again(f, is_office_previous):
+    """A revocation has beaten a grant on a column. The office has heard of both, and grants it again."""
+    grant = "GRANT SELECT (note) ON jobs TO ann"
+    office = f.add("office", previous=is_office_previous)
+    office.run([*JOBS, *users("ann")])
+    second, third = f.add("second", [office], previous=False), f.add("third", [office], previous=False)
+    f.settle()
+    third.cut()
+    second.rows("REVOKE SELECT ON jobs FROM ann")
+    third.rows(grant)
+    third.heal()
+    f.settle()
+    office.rows(grant)
+    f.settle()
+    f.expect((got := as_role(second, "ann", "SELECT note FROM jobs")) == [], f"granted: the login gets {got}")
+
+
+@expected_failure
+@case("wrong", "USHER-9")
+def later_grant_on_a_depot_of_the_previous_release_does_nothing(f):
+    grant_again(f, is_office_previous=True)
+
+
+@case("held")
+def later_grant_on_a_depot_of_this_release_works(f):
+    grant_again(f, is_office_previous=False)

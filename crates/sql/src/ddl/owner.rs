@@ -40,8 +40,8 @@ fn recorded_owner(owner: &Authority, object: Oid) -> Result<Option<RoleId>> {
     Ok(match owner.role {
         role if !is_own_role(role) => Some(role),
         _ if owner.is_superuser => Some(ADMINISTRATOR),
-        _ if owner.owns_everything() => None,
         role if is_temporary(object) => Some(role),
+        _ if owner.owns_everything() => None,
         role => {
             let name = owner.rights.name(role).unwrap_or_default();
             let error = error!(
@@ -165,7 +165,9 @@ impl Runner {
         let have_owners = (triggers.iter()).all(|it| rights.stated_owner(it.function).is_some());
         let owner = rights.owner(table);
         let is_superuser = owner == ADMINISTRATOR || rights.has(owner, Attribute::Superuser);
-        (have_owners && !is_superuser).then_some(owner)
+        // An owner that two depots have disputed, or that one has dropped, could do nothing at all.
+        let exists = rights.name(owner).is_some();
+        (have_owners && exists && !is_superuser).then_some(owner)
     }
 
     /// The name that is `current_user` in a function which has no recorded owner. Only a superuser changes one without taking it over.
