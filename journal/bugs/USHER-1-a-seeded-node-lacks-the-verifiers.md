@@ -3,7 +3,7 @@
 **Found by** an independent model-run test of the changes of rights.
 
 **How it showed.** Over a link of 600 ms, a tablet began from a seed while a client of its depot inserted five rows a second. It synced, and called the application's password wrong
-until the writes stopped. In an idle fleet `siding.wait_for_sync()` was true about two seconds before the login worked, so a tablet that followed the manual and then left had no login offline.
+for 94 s. With the writes in an unscoped table it still did after 170 s, when the run ended, even over a link of 50 ms at about 50 rows a second. In an idle fleet `siding.wait_for_sync()` was true about two seconds before the login worked, so a tablet that followed the manual and then left had no login offline.
 0.7.0 does neither.
 
 **Cause.** A seed now leaves the verifiers out, but has the heads that cover them (`backup/src/save.rs`). So only an audit's repair brings them. That needs both nodes to have the same heads

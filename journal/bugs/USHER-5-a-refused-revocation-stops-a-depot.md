@@ -5,7 +5,8 @@
 **How it showed.** A depot had its disk replaced, and joined again under its name. `siding.revoke('north')` then failed with `55000`, since the earlier key is not connected. After that the live depot refused every
 write with `58000`, "this depot is being retired". It happens if the live key sorts first. 0.7.0 goes on taking writes.
 
-**Cause.** `require_words` asks the keys of a name one at a time. The live one gives its word and stops, the dead one is then found absent, and nobody calls the word off. By the code it lapses after a minute, which each new try renews.
+**Cause.** `require_words` asks the keys of a name one at a time. The live one gives its word and stops, the dead one is then found absent, and nobody calls the word off. It lapsed after 65 s. With the link to the asker cut, it had not after 110 s,
+although another depot was in reach. Meanwhile `siding status` says "north is ready", with no warning.
 
 **Open.**
 
