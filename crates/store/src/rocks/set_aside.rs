@@ -12,10 +12,10 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use siding_disk::Result;
+use siding_disk::{Error, Result};
 use siding_platform::files::sync_directory;
 
-use crate::rocks::data_directory::Folder;
+use crate::rocks::data_directory::{Folder, KEY_FILE};
 
 const DAMAGED: &str = "damaged";
 const LEAVING: &str = "leaving";
@@ -35,6 +35,23 @@ impl Folder {
     /// Whether `rows` has lost any of its database's files to [`Self::set_rows_aside`].
     pub(crate) fn has_begun_to_set_aside(&self) -> bool {
         self.rows().join(LEAVING).exists() || self.damaged().exists()
+    }
+
+    /// Fails if `rows` looks like a link to a disk that is absent, or like its empty mount point. Were that set aside, the real
+    /// database would pass for a peer's copy once it is back, and be discarded.
+    pub(crate) fn require_disk_of_rows(&self) -> Result<()> {
+        let rows = self.rows();
+        let is_absent = match fs::read_dir(&rows) {
+            Ok(mut entries) => entries.next().is_none() && !self.damaged().exists(),
+            Err(error) => error.kind() == io::ErrorKind::NotFound && rows.is_symlink(),
+        };
+        if is_absent && self.has(KEY_FILE) {
+            return Err(Error::Io(format!(
+                "{} is empty or leads nowhere. Mount its disk. If the database is gone for good, remove that name, and the node refills from a peer",
+                rows.display()
+            )));
+        }
+        Ok(())
     }
 
     /// Makes the database in `rows` the [damaged](Self::damaged) one.

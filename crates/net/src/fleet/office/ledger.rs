@@ -175,8 +175,7 @@ impl Ledger {
         let (node, held) = (author.node, regions(&author.holdings));
         // A node may have work in a scope that it has lost, until a depot notes that it has handed that over. No such note is
         // made of a scope that a depot has shed by placement.
-        let may_owe_others =
-            author.lapses_at.is_none() && regions(&author.ever_held) != regions(&author.lasting);
+        let may_owe_others = regions(&author.ever_held) != regions(&author.lasting);
         let marks = held
             .iter()
             .flatten()

@@ -19,8 +19,6 @@ type BackupHeads = BTreeMap<WriterId, Seq>;
 /// What a backup lacks although its heads cover it. Releases up to 0.7.0 recorded none.
 #[derive(Default, Serialize, Deserialize)]
 struct Gaps {
-    /// The [number](Snapshot::replacement) of the database that has recorded this.
-    replacement: u64,
     /// This folder was restored from it, and nothing tells which large values it still has.
     is_restored: bool,
     /// What salvages had lost by then.
@@ -39,7 +37,6 @@ pub(crate) fn record_backup(
     lacking: &HashSet<BlobId>,
 ) -> Result<()> {
     let mut gaps = Gaps {
-        replacement: saved.replacement()?,
         lost_writes: lost_writes(node, saved)?,
         scopes_with_holes: node.scopes_with_holes(saved)?,
         ..Gaps::default()
@@ -61,7 +58,6 @@ pub(crate) fn record_backup(
 pub(crate) fn record_restore(store: &Store) -> Result<()> {
     let restored = store.snapshot();
     let gaps = Gaps {
-        replacement: restored.replacement()?,
         is_restored: true,
         lost_writes: restored.lost_writes(&|_| true)?,
         ..Gaps::default()
@@ -133,13 +129,10 @@ pub(crate) fn is_backup_a_loss(node: &Node, saved: &Snapshot, overwrites: bool) 
     if saved.replacement()? == 0 {
         return Ok(false);
     }
-    let gaps: Gaps = local::read(&node.store, local::BACKUP_GAPS)?.unwrap_or_default();
-    if overwrites
-        && gaps.replacement != saved.replacement()?
-        && saved.lists_untraced_loss_of(node.id)?
-    {
+    if overwrites && saved.lists_untraced_loss_of(node.id)? {
         return Ok(true);
     }
+    let gaps: Gaps = local::read(&node.store, local::BACKUP_GAPS)?.unwrap_or_default();
     let mut lost = lost_writes(node, saved)?;
     lost.remove_all(&gaps.lost_writes);
     for scope in lost.scopes() {
