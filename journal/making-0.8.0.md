@@ -26,6 +26,7 @@ Three models tested 0.7.0 anew, for 40 to 50 minutes each. Others were each give
 | What counts as safe | PAWL | 9 | 4 |
 | Ageing | TITHE | 5 | 4 |
 | Late values and plans | LEDGE | 10 | 8 |
+| Rights | USHER | 9 | 6 |
 
 So a rule for a family did not keep fixes from causing bugs: over half of what those testers found was new. Most of that was a needless refusal, wait or entry, where a rule had erred on the safe side.
 TITHE-1 and LEDGE-2 were not. The fixes of those finds had little testing by others.
@@ -34,6 +35,7 @@ TITHE-1 and LEDGE-2 were not. The fixes of those finds had little testing by oth
 
 - **Cells' times are no logical clock.** The first bar on a revoked node's invites compared two of them, and a clock that was 30 s fast locked a tablet out ([SHUNT-11](bugs/SHUNT-11-a-fast-clock-bars-new-invites.md)).
 - **A seed cannot just leave rows out.** Without the verifiers, a seeded tablet took no login while its depot was busy. That fix of GRANT-13 was undone.
+- **A tablet cannot carry a row that it has only reopened.** That fix of EXCUSE-4 was undone after TITHE-5.
 - **One record cannot serve two readers that must err in opposite ways** ([PAWL-1](bugs/PAWL-1-a-backup-with-no-record-is-replaced.md)).
 
 ## Tests that failed, and why

@@ -8,7 +8,7 @@
 
 **Fix.** The record always has all of the backup's heads, and beside them what it lacks. A voucher subtracts that generously, and the guard exactly. A restore records the heads that it has loaded, for the guard alone.
 
-For (c), a node that lists a loss with no trace does not trust a record from before that salvage, and overwrites no file until the entry is dismissed.
+For (c), a node that lists a loss with no trace overwrites no file until the entry is dismissed. At first it trusted a record from after the salvage, which was SPUR-1.
 
 **What is left.** In (c), a backup under a new name or into a pipe is not refused, and a script may then replace the old one with it.
 
