@@ -38,6 +38,12 @@ pub enum Request {
     Backup {
         /// Whether large values are sent apart from the output.
         has_blobs_apart: bool,
+        /// Whether it goes to standard output, and so will not be the latest.
+        #[serde(default)]
+        is_piped: bool,
+        /// Whether its file is there already.
+        #[serde(default)]
+        overwrites: bool,
     },
     Seed {
         scopes: Vec<String>,

@@ -272,7 +272,7 @@ pub(crate) fn next_run_if_current(store: &Store) -> Result<Option<Run>> {
 /// For a store that was restored from a backup of a running node. That run went on after the backup, so the next start
 /// is given its number, by which the peers that met it know that this folder is old.
 pub fn note_restored(store: &Store) -> Result<()> {
-    super::safety::forget_backup(store)?;
+    super::safety::record_restore(store)?;
     local::write(store, local::RESTORED_AT, &now(store))?;
     local::write(store, local::FROM_BACKUP, &true)?;
     let saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
@@ -424,7 +424,9 @@ impl Node {
                 None => ScopeSet::only([]),
             };
             // Logins are turned away meanwhile, and should not have to wait to be told.
-            MutexGuard::unlocked(&mut state, || self.replica.salvage(&writable))?;
+            MutexGuard::unlocked(&mut state, || {
+                self.replica.salvage(&writable, Instant::now())
+            })?;
             self.membership.release_given_up_places()?;
             self.wakers.sessions.notify_one();
             self.wakers.deliveries.notify_one();

@@ -73,8 +73,10 @@ impl Runner {
         calls: &Calls,
         parameters: &Parameters,
     ) -> DataStatement {
-        let full = self.with_full_names(statement, parameters);
-        let statement = full.as_ref().unwrap_or(statement);
+        let mut statement = statement.clone();
+        self.label_sources(&mut statement, parameters);
+        let full = self.with_full_names(&statement, parameters);
+        let statement = full.as_ref().unwrap_or(&statement);
         self.pinned_using(statement, calls, |it| Prepared::new(self, it, parameters))
     }
 
