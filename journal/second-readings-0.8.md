@@ -9,7 +9,7 @@ No Rust was built, and a verdict comes from reading unless it names a run.
 | Check | What changed | Why it is weaker | What would mend it |
 | --- | --- | --- | --- |
 | `Run.week` of the seeded ageing run | A mate that is not in sync after 60 s is excused if it waits for word of moved rows. The first reading found that this also fitted a move between regions. Now it fits only the mate's own. | It still excuses a fault of the product, REST-10, which has an expected failure. | Fix REST-10, and drop the excuse. |
-| The simulation's ledger | A version that two transactions share proves neither. The first reading found that it could show with neither whole. `find_torn` and `find_half` now catch that. | `find_shown_without` still ignores such a write. | Report one whose writers all wrote in a scope that is lacking. |
+| The simulation's ledger | A version that two transactions share proves neither. The first reading found that it could show with neither whole. `find_torn` and `find_half` now catch that. | `find_shown_without` ignored such a write. | Done: it reports one whose writers all wrote in a scope that is lacking. |
 | The lab's mixed fault run | "Previous" now means 0.7.0. | As the first reading found, CI's run no longer meets 0.6.0. | Add a run beside 0.6.0. |
 | RECORD-3's case | It is run by hand. CI has one that counts bytes. | CI no longer judges the CPU of rescheduled jobs, and that cost still grows (SEASON-103). | Put it back in CI, where its control judges CPU too. |
 
