@@ -3,10 +3,10 @@
 `delivered_through` worked out from outside what a node might owe: its regions by the roster, and its attachments by the office's wants. It forgot a lapsed scope (GRANT-6), a depot's lost scope (GRANT-7),
 a dropped period (GRANT-8) and a deleted row's photograph (GRANT-17). In all four the node's own `reached_depot()` goes by commits and files, whatever has become of their scopes and rows.
 
-**The rule.** The peer that marks a node first asks it, and the node answers once it owes no row from before the question. It names the files that it still owes, and the mark waits until those are on the asker or are named no more. `net/src/fleet/owed.rs` is that account, and `reached_depot()` reads the same.
+**The rule.** The peer that marks a node first asks it, and the node answers once it owes no row from before the question. It names the files that it still owes, and the mark waits until those are named no more, or are on the asker if that is a depot. `net/src/fleet/owed.rs` is that account, and `reached_depot()` reads the same.
 The marks still say which depot has the rows. A mate asks only that they have reached some peer, since it may carry them to a depot after their author has left.
 
-The first form was all or nothing: the author said nothing until it owed nothing. A tablet that left just after its last file, or whose mate carried that, was then never marked (PAWL-3).
+The first form was all or nothing: the author said nothing until it owed nothing. A tablet that left just after its last file, or whose mate carried that, was then never marked (PAWL-3). The mate's half is still open, since counting its copy gave a false answer (SPUR-5).
 
 These were weighed on paper:
 

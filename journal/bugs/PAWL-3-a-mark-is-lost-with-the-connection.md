@@ -8,4 +8,6 @@
 
 **Fix.** The author answers as soon as it owes no row, and names the files that it still owes. The mark waits until each of those is on the asker, or is named no more ([The author's word](../the-authors-word.md)).
 
+**Open.** (b). A mate's copy of the file counted at first, which was SPUR-5. Now only a depot's does. A mate's mark would have to name its files, and no message has room for that.
+
 **Tests.** `--case PAWL-3`. The controls are in `cases_office_word_after_a_visit.py`.

@@ -3,8 +3,8 @@
 //! A probe proves only what the session carries. It says nothing of work in a scope or a period that either side has lost, or
 //! of an attachment whose row is gone. Only the author knows of those.
 //!
-//! The author answers once it owes no row, and names the files that it still owes. The mark then waits until each of those is here,
-//! or is named no more. So the author may leave the moment that its last file has crossed.
+//! The author answers once it owes no row, and names the files that it still owes. The mark then waits until each of those is on
+//! this depot, or is named no more. So the author may leave the moment that its last file has crossed.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -84,12 +84,12 @@ pub(super) async fn mark(node: &Node, connection: &Connection, at: Moment, fetch
 fn take_in_due_marks(node: &Node, connection: &Connection) {
     let lane = &connection.office.authors_word;
     let latest = lane.answer.borrow().clone();
+    // A mate passes the mark on with the rows, and may keep the files to itself.
+    let is_here = |id: &BlobId| node.is_depot(node.id) && node.store.blobs().has(id);
     let is_due = |mark: &mut WaitingMark| {
         let later = latest.as_ref().filter(|it| it.0 >= mark.at);
         let is_named = |id| later.is_none_or(|(_, files)| files.contains(id));
-        mark.files
-            .iter()
-            .all(|id| !is_named(id) || node.store.blobs().has(id))
+        mark.files.iter().all(|id| !is_named(id) || is_here(id))
     };
     let due = Vec::from_iter(lane.waiting.lock().extract_if(.., is_due));
     for mark in due {

@@ -174,8 +174,11 @@ impl Ledger {
     pub fn join_regions(&mut self, author: &Member) -> bool {
         let (node, held) = (author.node, regions(&author.holdings));
         // A node may have work in a scope that it has lost, until a depot notes that it has handed that over. No such note is
-        // made of a scope that a depot has shed by placement.
-        let may_owe_others = regions(&author.ever_held) != regions(&author.lasting);
+        // made of a scope that a depot has shed by placement. A revocation or a distrust also sets `lapses_at`, and proves nothing.
+        let has_handed_over =
+            author.lapses_at.is_some() && !author.has_lapsed(0) && author.shut_out.is_none();
+        let may_owe_others =
+            !has_handed_over && regions(&author.ever_held) != regions(&author.lasting);
         let marks = held
             .iter()
             .flatten()
