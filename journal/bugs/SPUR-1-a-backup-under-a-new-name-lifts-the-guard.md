@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the control agrees. `is_backup_a_loss` (`net/src/fleet/safety/backups.rs`) heeds a loss with no trace only while the record is from before the salvage. Any backup to a new file writes a new record.
 
-**Open.**
+**Fix.** The guard no longer asks when the record was made. No file is overwritten while a loss with no trace is listed.
 
 **Tests.** `--case SPUR-1`. The control is in `cases_safety_backups_after_one_under_a_new_name.py`.

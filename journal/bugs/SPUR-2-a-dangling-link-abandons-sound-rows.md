@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the folder agrees. The first start takes the dangling link for a lost database, and leaves `CONDEMNED` and an empty `damaged`. For the next, `rows` is then only a peer's copy, and `discard_rows` (`store/src/rocks/set_aside.rs`) removes the link.
 
-**Open.**
+**Fix.** A node that has a key does not start if `rows` is a link that leads nowhere, or is an empty folder with nothing set aside. It changes no file. A `rows` that is not there at all is still refilled from a peer.
 
 **Tests.** `--case SPUR-2`. The control is in `cases_store_rows_on_an_absent_disk.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the control agrees. Only `take_in_marks` has the guard. `review_marks` (`net/src/fleet/office/delivered.rs`) joins the regions' marks that are in the ledger already, and `join_regions` stops waiting for a lost scope once `lapses_at` is set.
 
-**Open.**
+**Fix.** The regions' marks are joined past a lost scope only if the lapse is a hand-over, and so not for a node that is shut out or distrusted. Our first attempt ignored every lapse, and the time then stood still after an honest hand-over.
 
 **Tests.** `--case SPUR-3`. The control is in `cases_office_marks_and_a_later_distrust.py`.

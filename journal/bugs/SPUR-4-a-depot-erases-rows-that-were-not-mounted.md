@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the folder agrees. The empty mount point is renamed to `damaged`, so the real database later passes for a peer's copy. Two depots that await a salvage mend each other, and the one that offers throws its copy away (`discard_rows` in `store/src/rocks/set_aside.rs`). It then fails to remove the mount point.
 
-**Open.**
+**Fix.** That of [SPUR-2](SPUR-2-a-dangling-link-abandons-sound-rows.md), since a mount point without its disk is empty.
 
 **Tests.** `--case SPUR-4`. The control is in `cases_store_rows_on_an_absent_disk.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the control agrees. It came with the fix of [PAWL-3](PAWL-3-a-mark-is-lost-with-the-connection.md). `take_in_due_marks` (`net/src/fleet/office/authors_word.rs`) is content if the asker has the file. That may be a tablet, with a copy that was fetched for a reader and is in no custody. Its mark travels without the file, and the office waits for no file whose row is gone. 0.7.0 asks for no word at all.
 
-**Open.**
+**Fix.** Only a depot's copy of the file counts. That reopens the mate's half of PAWL-3, where the time stands still.
 
 **Tests.** `--case SPUR-5`. The control is in `cases_office_marks_of_a_mate_with_the_photograph.py`.

@@ -2,7 +2,7 @@
 import datetime
 import time
 
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_region import JOBS
 from steps_sync import founder, leave, listening
 
@@ -32,13 +32,11 @@ def mate_returns_and_then(f, *calls):
     f.expect(not is_said or office.one("SELECT count(*) FROM jobs") == 1, "not-late: the office says that the tablet has delivered, and lacks its row")
 
 
-@expected_failure
 @case("wrong", "SPUR-3")
 def reassigned_tablet_has_not_delivered_for_being_distrusted_later(f):
     mate_returns_and_then(f, "distrust")
 
 
-@expected_failure
 @case("wrong", "SPUR-3")
 def reassigned_tablet_has_not_delivered_for_being_revoked_later(f):
     mate_returns_and_then(f, "revoke")

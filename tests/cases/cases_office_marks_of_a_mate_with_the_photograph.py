@@ -2,7 +2,7 @@
 import datetime
 import time
 
-from rig import Profile, case, expected_failure, until
+from rig import Profile, case, until
 from steps_photos import ATTACH, SCOPE, TABLE, count, digest, go_offline, read, set_mode, take
 from steps_sync import founder, leave, listening
 
@@ -42,7 +42,6 @@ def mate_calls_at_the_office(f, mate_looks):
         f.expect((got := read(office, 1)) == digest(1, SIZE), f"not-late: the office said that the tablet had delivered, and after the wipe gives {got}")
 
 
-@expected_failure
 @case("wrong", "SPUR-5")
 def tablet_has_not_delivered_a_photograph_that_its_mate_has_looked_at(f):
     mate_calls_at_the_office(f, True)

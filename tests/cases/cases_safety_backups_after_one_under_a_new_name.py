@@ -1,7 +1,7 @@
 """A salvaged depot's nightly backup, after the operator has taken one under another name."""
 import subprocess
 
-from rig import case, expected_failure, listed, until
+from rig import case, listed, until
 from steps_backups import COUNT, discard
 from steps_crews import says_safe
 from steps_store import READINGS, insert, salvage, tables
@@ -33,7 +33,6 @@ def nightly_after_a_lost_table(f, takes_another):
     f.expect(left == 3000, f"no-loss: the nightly backup ended with {nightly} beside {entries}, and the file has {left} of 3000 rows")
 
 
-@expected_failure
 @case("loss", "SPUR-1")
 def depot_that_has_lost_a_table_keeps_its_backup_after_one_under_a_new_name(f):
     nightly_after_a_lost_table(f, True)

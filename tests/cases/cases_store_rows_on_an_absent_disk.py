@@ -3,7 +3,7 @@ import shutil
 import subprocess
 import time
 
-from rig import Skip, answer, case, expected_failure, listed, until
+from rig import Skip, answer, case, listed, until
 from steps_store import READINGS, insert, log
 
 COUNT = "SELECT count(*) FROM readings"
@@ -46,7 +46,6 @@ def linked(f, is_absent):
     f.expect((tablet.dir / "rows").is_symlink(), "linked: the link is gone")
 
 
-@expected_failure
 @case("loss", "SPUR-2")
 def linked_rows_are_used_again_after_a_start_without_their_disk(f):
     linked(f, True)
@@ -92,7 +91,6 @@ def two_depots_on_one_store(f, is_absent):
             subprocess.run(["umount", "-l", node.dir / "rows"], stderr=subprocess.DEVNULL)
 
 
-@expected_failure
 @case("loss", "SPUR-4")
 def depots_keep_their_mounted_rows_after_a_start_without_them(f):
     two_depots_on_one_store(f, True)
