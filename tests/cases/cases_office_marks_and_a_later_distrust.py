@@ -3,7 +3,7 @@ import datetime
 import time
 
 from rig import case, expected_failure, until
-from steps_region import JOBS
+from steps_region import JOBS, regional, tablet_of
 from steps_sync import founder, leave, listening
 
 
@@ -47,3 +47,22 @@ def reassigned_tablet_has_not_delivered_for_being_revoked_later(f):
 @case("held")
 def reassigned_tablet_that_is_left_alone_has_not_delivered(f):
     mate_returns_and_then(f)
+
+
+@case("held")
+def reassigned_tablet_delivers_through_a_regional_depot_after_its_hand_over(f):
+    office = founder(f, *JOBS, name="office")
+    depot = regional(f, "depot", office, (1, 2), advertises=False)
+    tablet = tablet_of(f, "tablet", office, [depot, office], (1,))
+    f.settle()
+    office.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    f.sync()
+    time.sleep(8)
+    leave(tablet, office)
+    tablet.rows("INSERT INTO jobs VALUES (1, 2, 'in the new region')")
+    written = tablet.one("SELECT now()")
+
+    def has_passed():
+        found = office.one("SELECT delivered_through FROM siding.nodes WHERE name = 'tablet'")
+        return isinstance(found, datetime.datetime) and found > written
+    f.expect(until(has_passed, 60, 0.5), "follows: the time stands still")

@@ -3,7 +3,7 @@ import datetime
 import time
 
 from rig import Profile, case, expected_failure, until
-from steps_photos import ATTACH, SCOPE, TABLE, count, digest, go_offline, read, set_mode, take
+from steps_photos import ATTACH, SCOPE, TABLE, count, digest, files, go_offline, read, set_mode, take
 from steps_sync import founder, leave, listening
 
 SIZE = 8_000_000
@@ -51,3 +51,38 @@ def tablet_has_not_delivered_a_photograph_that_its_mate_has_looked_at(f):
 @case("held")
 def tablet_has_not_delivered_a_photograph_that_its_mate_lacks(f):
     mate_calls_at_the_office(f, False)
+
+
+def limited_depot_calls_at_the_office(f, looks):
+    office = founder(f, TABLE, SCOPE, ATTACH, name="office")
+    depot = f.add("depot", [office], flags=["--attachments-mb", "100"])
+    tablet = f.add("tablet", [office, depot], (1,))
+    f.settle()
+    leave(tablet, office), leave(depot, office)
+    set_mode(tablet, "rows")
+    take(tablet, [1], SIZE)
+    taken = tablet.one("SELECT now()")
+    f.require(until(lambda: count(depot), 30), "set-up: the row has not come")
+    f.require(not looks or read(depot, 1) == digest(1, SIZE), "set-up: the depot cannot read it")
+    time.sleep(15)
+    go_offline(tablet)
+    depot.rows("DELETE FROM photos")
+    depot.heal()
+    depot.rows("SELECT siding.sync_now()")
+
+    def has_passed():
+        found = office.one("SELECT delivered_through FROM siding.nodes WHERE name = 'tablet'")
+        return isinstance(found, datetime.datetime) and found > taken
+    is_said = until(has_passed, 15, 0.5)
+    f.expect(not is_said or until(lambda: files(office), 5), "not-late: the office says that the tablet has delivered, and no keeper has its photograph")
+
+
+@expected_failure
+@case("wrong", "SPUR-5")
+def tablet_has_not_delivered_a_photograph_that_a_depot_with_a_limit_has_looked_at(f):
+    limited_depot_calls_at_the_office(f, True)
+
+
+@case("held")
+def tablet_has_not_delivered_a_photograph_that_a_depot_with_a_limit_lacks(f):
+    limited_depot_calls_at_the_office(f, False)
