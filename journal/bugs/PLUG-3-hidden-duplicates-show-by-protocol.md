@@ -8,4 +8,6 @@
 
 **Fix.** Hidden rows show only under all of `pg_dump`'s settings, which include an empty search path. That is decided at the start of every message, so it does not matter how a statement is sent.
 
+The export empties its path too, since another fix, and so passed for a dump again once the two met. It now turns `row_security` on, after it has checked that the login's own setting lets it read each table.
+
 **Tests.** `--case PLUG-3`.

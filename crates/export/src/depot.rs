@@ -69,7 +69,7 @@ pub(crate) fn kept_tables(snapshot: &mut Transaction) -> Result<Vec<Table>> {
 pub(crate) fn check_readable(snapshot: &mut Transaction, tables: &[Table]) -> Result<()> {
     let query = "
         SELECT oid FROM pg_class WHERE relkind = 'r'
-        AND NOT (has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))";
+        AND (relrowsecurity OR NOT (has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')))";
     for row in snapshot.query(query, &[])? {
         let oid: u32 = row.try_get(0)?;
         if let Some(table) = tables.iter().find(|it| it.oid == oid) {
@@ -80,6 +80,12 @@ pub(crate) fn check_readable(snapshot: &mut Transaction, tables: &[Table]) -> Re
         }
     }
     Ok(())
+}
+
+/// With `row_security = off` the snapshot would pass for a dump's, which is shown hidden duplicates. Call it after
+/// [`check_readable`], which fails for such a login if a policy binds it.
+pub(crate) fn hide_duplicates(snapshot: &mut Transaction) -> Result<()> {
+    Ok(snapshot.batch_execute("SET LOCAL row_security = on")?)
 }
 
 /// The context of an error of [`copy_out`] that a change of the schema would explain.

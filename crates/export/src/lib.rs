@@ -106,6 +106,7 @@ impl Export {
 
         depot::keep_schema(&mut snapshot)?;
         depot::check_readable(&mut snapshot, &self.tables)?;
+        depot::hide_duplicates(&mut snapshot)?;
         let has_money = |table: &&Table| table.types.iter().any(|it| it.starts_with("money"));
         if !self.has_cents
             && let Some(table) = self.tables.iter().find(has_money)
