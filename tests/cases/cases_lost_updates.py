@@ -5,7 +5,7 @@ import subprocess
 import time
 
 from rig import answer, by_hand, case, connect, listed, skewed, until
-from steps_sync import back_up, comes_to, leave, restore
+from steps_sync import back_up, comes_to, leave, restore, siding
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text, safe bool)",
            "SELECT siding.set_scope_column('defects', 'region')",
@@ -411,6 +411,8 @@ def depot_does_not_uphold_the_stubs_that_it_drops(f):
     # A depot reads its notes before it archives another entry.
     race(f, depot, elsewhere, "UPDATE defects SET note = 'typo'", "UPDATE defects SET note = 'fine' WHERE id = 3")
     comes_to(f, "set-up", elsewhere, LOST_IDS, [("3",)])
+    # It archives only what its latest backup has. The restore goes back to the first one.
+    siding(f, "backup", "--data", depot.dir, f.dir / "later.backup")
     days_later(101, depot, tablet, elsewhere)
     comes_to(f, "set-up", elsewhere, LOST, [])
     other = f.add("other", [depot], start=False)
