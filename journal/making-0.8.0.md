@@ -52,6 +52,7 @@ TITHE-1, LEDGE-2, USHER-2, SPUR-1 and SPUR-5 were not. The fixes of SPUR had no 
 | A control of BRINK-3 | The tablet restarts for room just after the merge (LEFT-18), on 0.7.0 too. |
 | Two cases of ageing, and its simulation | They ran on a fix that was half done. |
 | The export's case of PLUG-3 | One fix knew a dump by its empty search path, and another had the export empty its own. |
+| A case of PROM-304 | Its set-up needed a value archived that was in no backup, which the fix of TALLY-3 forbids. |
 | RECORD-3's case | It measures CPU, which still grows (SEASON-103). |
 | The script `first_statement_takes_the_snapshot` | A read failed long before its time-out. We infer a signal, and the client now reads again. |
 | `nodes_agree_with_a_model_of_the_merge_rule` | **Not known.** It failed once on an overloaded machine, and its message was cut off. It then passed 12 times. |

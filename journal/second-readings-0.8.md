@@ -61,6 +61,13 @@ The author of each change made the repair in the last column. Nobody has read it
 | `months.py`, `fleet.py`, and two helpers' arguments | An invite outlasts the clock's jumps, and nodes get the switch for invariants. | As strict. |
 | The testers' cases | Only SHUNT-17's was changed after its first commit. | See above. |
 
+## Accepted at a third reading
+
+| Check | What changed | Verdict |
+| --- | --- | --- |
+| `depot_does_not_uphold_the_stubs_that_it_drops` | Its set-up takes a second backup, since a depot now archives only what its latest one has (TALLY-3). | As strict. The restore is still from the first. |
+| The mate's case of PAWL-3 | It is an expected failure again (SPUR-5). | Its assertions are unchanged, and the known issues list it. |
+
 ## Checks that were loosened for 0.7.0
 
 | Id | The first reading | Now |
