@@ -2,6 +2,7 @@
 import subprocess
 import time
 
+import psycopg
 from rig import Profile, answer, case, errors, expected_failure, until
 from steps_sizes import NOTES
 from steps_store import log, small_disk
@@ -72,8 +73,8 @@ def tablet_on_a_far_larger_disk_takes_a_move_of_its_rows(f):
     bulk_change_for_a_tablet(f, "UPDATE readings SET region = 2", 20)
 
 
-def updates_of_other_regions(f, visit):
-    """The depot's disk has five times its folder. After each of seven calls of visit(), it updates three regions that no tablet holds."""
+def updates_of_other_regions(f, visit, visits=7):
+    """The depot's disk has five times its folder. After each of the calls of visit(), it updates three regions that no tablet holds."""
     depot = f.add("depot", flags=["--history-days", "0"])
     note = "md5(i::text) || md5(i || 'a') || md5(i || 'b')"
     depot.run([*READINGS, f"INSERT INTO readings SELECT i, i % 10, 0, {note} FROM generate_series(1, 300000) i"])
@@ -85,8 +86,14 @@ def updates_of_other_regions(f, visit):
     with small_disk(f, depot, folder * 5):
         depot.start()
         states, sizes = set(), []
-        for n in range(7):
-            visit(f.add(f"tablet-{n}", [depot], (n,), start=False))
+        for n in range(visits):
+            try:
+                visit(f.add(f"tablet-{n}", [depot], (n % 7,), start=False))
+            except psycopg.OperationalError:
+                if "compaction is running out of room" not in log(depot):
+                    raise
+                states.add("a restart for room")
+                break
             states |= {depot.state(f"UPDATE readings SET mm = mm + 1 WHERE region IN (7, 8, 9) AND id % 3 = {part % 3}") for part in range(6)}
             time.sleep(5)
             sizes.append(whole_folder_mb(depot))
@@ -95,7 +102,8 @@ def updates_of_other_regions(f, visit):
         f.note(f"the folder of {folder} MB went through {sizes}")
         f.expect(states == {None}, f"costs-nothing: after {len(sizes)} tablets, the depot's updates of other regions got {states - {None}}")
         for tablet in f.nodes[1:]:
-            tablet.kill()
+            if tablet.proc:
+                tablet.kill()
 
 
 def downloading(link):
@@ -115,14 +123,14 @@ def leaving(tablet):
 @case("stuck", "BRINK-5")
 def tablets_that_lose_their_signal_leave_a_depot_its_disk(f):
     """One after another, tablets that are in sync go out of reach, while other regions are updated."""
-    updates_of_other_regions(f, leaving)
+    updates_of_other_regions(f, leaving, 14)
 
 
 @expected_failure
 @case("stuck", "BRINK-5")
 def slow_downloads_leave_a_depot_its_disk(f):
     """One after another, tablets begin to fetch a tenth of the depot's rows over slow links, while other regions are updated."""
-    updates_of_other_regions(f, downloading(Profile(0.1, 100, 0)))
+    updates_of_other_regions(f, downloading(Profile(0.1, 100, 0)), 14)
 
 
 @case("held")

@@ -60,7 +60,7 @@ def tablet_holds_moves_back(f, starts):
 @case("stuck", "TRACE-5")
 def tablet_delivers_its_work_while_it_holds_back_the_moves_of_many_writers(f):
     """Its depots are apart. One has moved rows out of scopes in which the other has had writes, so the first one's batches are rightly held back."""
-    tablet_holds_moves_back(f, 80)
+    tablet_holds_moves_back(f, 130)
 
 
 @case("held")

@@ -88,7 +88,9 @@ def reassigned_with_room(f, was_full):
         tablet.links["mate"].cut()
         (disk / "video").unlink()
         mate.heal(), tablet.links["depot"].heal()
-        comes_to(f, "set-up", tablet, "SELECT length(jpeg) FROM photos", [(str(30 * MB),)])
+        for node in tablet, depot:
+            comes_to(f, "set-up", node, "SELECT length(jpeg) FROM photos", [(str(30 * MB),)])
+        time.sleep(3)  # The tablet may be sending the mate's batch too, which would fill the slow link.
         f.require((free := shutil.disk_usage(disk).free // MB) > 300, f"set-up: {free} MB are free")
         tablet.links["depot"].heal(Profile(0.25, 400, 0))
         depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")

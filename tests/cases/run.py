@@ -3,6 +3,7 @@
 import argparse
 import importlib
 import os
+import signal
 import subprocess
 import sys
 import traceback
@@ -31,6 +32,8 @@ def labels_of(name):
 
 
 def run_here(name, opts):
+    # A shell's background job ignores SIGINT, and the programs that a case interrupts would inherit that.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     report = rig.fleet.Report()
     try:
         if (version := rig.CASES[name][1].old_version) and "OLD_BINARY" not in os.environ:
