@@ -53,6 +53,9 @@ TITHE-1, LEDGE-2, USHER-2, SPUR-1 and SPUR-5 were not. The fixes of SPUR had no 
 | Two cases of ageing, and its simulation | They ran on a fix that was half done. |
 | The export's case of PLUG-3 | One fix knew a dump by its empty search path, and another had the export empty its own. |
 | A case of PROM-304 | Its set-up needed a value archived that was in no backup, which the fix of TALLY-3 forbids. |
+| Two cases of VAULT-4 | The run was a shell's background job, so the restore ignored `SIGINT`. |
+| The expected failures of BRINK-5 and TRACE-5 | They were too near their limits, and passed or broke by chance. |
+| The control of CREW-7 | **Not confirmed.** The new region once took over 90 s. We infer that the tablet was uploading 30 MB which the depot had from a mate too. If so, that delay is real, and has no case. |
 | RECORD-3's case | It measures CPU, which still grows (SEASON-103). |
 | The script `first_statement_takes_the_snapshot` | A read failed long before its time-out. We infer a signal, and the client now reads again. |
 | `nodes_agree_with_a_model_of_the_merge_rule` | **Not known.** It failed once on an overloaded machine, and its message was cut off. It then passed 12 times. |

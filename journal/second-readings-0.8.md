@@ -67,6 +67,10 @@ The author of each change made the repair in the last column. Nobody has read it
 | --- | --- | --- |
 | `depot_does_not_uphold_the_stubs_that_it_drops` | Its set-up takes a second backup, since a depot now archives only what its latest one has (TALLY-3). | As strict. The restore is still from the first. |
 | The mate's case of PAWL-3 | It is an expected failure again (SPUR-5). | Its assertions are unchanged, and the known issues list it. |
+| BRINK-5's cases | The expected failures have 14 visits, where 7 just fitted the disk. A restart for room fails their check, where it broke the case. | As strict. After such a restart, any failed connection counts as that failure. |
+| TRACE-5's case | It has 130 writers, since with 80 the work once came in 45 s. | As strict. A partial fix would not show. |
+| CREW-7's cases | They wait for the depot to have the photograph before the link is slowed. | As strict for that bug. They no longer meet a reassignment during a large upload. |
+| The runner of cases | It resets `SIGINT`. | As strict. |
 
 ## Checks that were loosened for 0.7.0
 
