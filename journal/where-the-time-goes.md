@@ -137,3 +137,8 @@ One more run, of an incremental build with only [the depot's changes](depot-work
 **What stands in the way now.** The slowest tablet needs 11 µs a row to reach its link, and takes 15 to 17. Counting showed that [a merge does nothing twice](merge-work.md), and neither does [decoding](wire-cpu.md). Each of those gained about a twentieth of a tablet's CPU in small runs.
 What is left is spread over look-ups, deriving, sorting, hashing and decoding, none of them over an eighth. Flat rows and packed index runs are reasoned to save about 1 µs each, which would still not be enough.
 With two cores the slowest takes 53 s, so the last 9 s to the target are the link's bytes and the start.
+
+## The questions for 0.8.0
+
+1. Where does `failover --week --weak` spend its time at full size, where it has never been run? One crew on one machine does not show what 75 tablets cost the surviving depot.
+   That takes twelve machines of 8 cores: one for each depot, and one for each crew.

@@ -19,9 +19,10 @@ pub(super) struct Outcome {
     pub(super) time_without_stragglers: Duration,
     /// A depot has none.
     pub(super) pace: Option<Pace>,
-    cpu: Duration,
+    pub(super) host: usize,
+    pub(super) cpu: Duration,
     /// The changed rows that it was owed.
-    rows: u64,
+    pub(super) rows: u64,
     peak_resident: u64,
     /// Up and down each of a tablet's links. A depot has none.
     links: Vec<[u64; 2]>,
@@ -32,7 +33,7 @@ pub(super) struct Outcome {
 
 impl Outcome {
     pub(super) fn new(
-        node: &Node,
+        (node, host): (&Node, usize),
         tablet: Option<(&Tablet, Pace)>,
         (before, rows): (Usage, u64),
         ([time_without_stragglers, time], timeline): ([Duration; 2], Timeline),
@@ -45,6 +46,7 @@ impl Outcome {
             time,
             time_without_stragglers,
             pace: tablet.map(|(_, pace)| pace),
+            host,
             cpu: after.cpu - before.cpu,
             rows,
             peak_resident: after.peak_resident,
