@@ -27,10 +27,10 @@ Three models tested 0.7.0 anew, for 40 to 50 minutes each. Others were each give
 | Ageing | TITHE | 5 | 4 |
 | Late values and plans | LEDGE | 10 | 8 |
 | Rights | USHER | 9 | 6 |
-| The fixes of those finds | SPUR | 5 | 2 |
+| The fixes of those finds | SPUR | 5 | 1 |
 
 So a rule for a family did not keep fixes from causing bugs: over half of what those testers found was new. Most of that was a needless refusal, wait or entry, where a rule had erred on the safe side.
-TITHE-1, LEDGE-2, USHER-2, SPUR-1 and SPUR-5 were not. The fixes of SPUR had no tester of their own.
+TITHE-1, LEDGE-2, USHER-2 and SPUR-5 were not, and SPUR-1 was a gap in a new guard. The fixes of SPUR had no tester of their own.
 
 ## Wrong guesses
 
