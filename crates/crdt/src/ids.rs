@@ -1,9 +1,10 @@
 //! The names of things. Every id is made without asking another node, and means the same on all of them.
 
-use std::collections::BTreeSet;
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::ScopeList;
 
 /// A table. The lowest ids are reserved, and the store treats them specially:
 ///
@@ -257,21 +258,60 @@ impl ScopeId {
 }
 
 /// The scopes that a node holds. [`ScopeId::GLOBAL`] is always among them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ScopeSet {
     Everything,
-    Only(BTreeSet<ScopeId>),
+    Only(ScopeList),
+}
+
+/// The form in which it is stored and sent.
+mod encoded {
+    use std::collections::BTreeSet;
+
+    use super::{Deserialize, ScopeId, Serialize};
+
+    #[derive(Serialize, Deserialize)]
+    pub(super) enum ScopeSet {
+        Everything,
+        Only(BTreeSet<ScopeId>),
+    }
+}
+
+impl Serialize for ScopeSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let encoded = match self {
+            Self::Everything => encoded::ScopeSet::Everything,
+            Self::Only(scopes) => encoded::ScopeSet::Only(scopes.to_set()),
+        };
+        encoded.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ScopeSet {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(match encoded::ScopeSet::deserialize(deserializer)? {
+            encoded::ScopeSet::Everything => Self::Everything,
+            encoded::ScopeSet::Only(scopes) => Self::Only(scopes.into()),
+        })
+    }
 }
 
 impl ScopeSet {
+    /// No list needs the first, and none may have the second.
+    const UNLISTED: [ScopeId; 2] = [ScopeId::GLOBAL, ScopeId::LOCAL];
+
     #[inline]
     pub fn only(scopes: impl IntoIterator<Item = ScopeId>) -> Self {
-        Self::Only(
-            scopes
-                .into_iter()
-                .filter(|scope| ![ScopeId::GLOBAL, ScopeId::LOCAL].contains(scope))
-                .collect(),
-        )
+        let scopes = scopes.into_iter();
+        Self::Only(scopes.filter(|it| !Self::UNLISTED.contains(it)).collect())
+    }
+
+    /// The same, at no cost for each period.
+    pub fn of_list(scopes: ScopeList) -> Self {
+        match Self::UNLISTED.iter().any(|it| scopes.contains(it)) {
+            true => Self::only(scopes.unordered()),
+            false => Self::Only(scopes),
+        }
     }
 
     #[inline]
@@ -286,16 +326,17 @@ impl ScopeSet {
     /// Whether it has every scope of `other`.
     pub fn includes(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Only(ours), Self::Only(theirs)) => theirs
-                .iter()
-                .all(|it| ours.contains(it) || *it == ScopeId::GLOBAL),
+            (Self::Only(_), Self::Only(theirs)) if theirs.contains(&ScopeId::GLOBAL) => {
+                theirs.unordered().all(|it| self.contains(it))
+            }
+            (Self::Only(ours), Self::Only(theirs)) => ours.includes(theirs),
             (ours, _) => *ours == Self::Everything,
         }
     }
 
     pub fn union(&self, other: &Self) -> Self {
         match (self, other) {
-            (Self::Only(ours), Self::Only(theirs)) => Self::only(ours.union(theirs).copied()),
+            (Self::Only(ours), Self::Only(theirs)) => Self::of_list(ours.plus(theirs)),
             _ => Self::Everything,
         }
     }
@@ -303,9 +344,7 @@ impl ScopeSet {
     #[inline]
     pub fn intersection(&self, other: &Self) -> Self {
         match (self, other) {
-            (Self::Only(ours), Self::Only(theirs)) => {
-                Self::only(ours.intersection(theirs).copied())
-            }
+            (Self::Only(ours), Self::Only(theirs)) => Self::of_list(ours.shared_with(theirs)),
             (Self::Everything, rest) | (rest, Self::Everything) => rest.clone(),
         }
     }

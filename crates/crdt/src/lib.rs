@@ -16,6 +16,7 @@ pub mod marks;
 mod period;
 pub mod provenance;
 pub mod rootless;
+mod scope_list;
 pub mod stamp;
 pub mod successor;
 pub mod tombstone;
@@ -36,6 +37,7 @@ pub use ids::{ColumnId, FleetId, NodeId, RowId, RowKey, ScopeId, ScopeSet, Table
 pub use level::{Feature, Level, Levels};
 pub use period::{RegionId, Week};
 pub use provenance::{Link, SignedMove};
+pub use scope_list::ScopeList;
 pub use stamp::{Ceiling, Dot, HybridTimestamp, Seq, Version, system_clock};
 pub use successor::Successor;
 pub use version_vector::moves::{Crossing, Moves};

@@ -101,7 +101,7 @@ impl ScopeSet {
     /// Whether it has `scope`, or another of that one's region.
     pub fn has_region_of(&self, scope: ScopeId) -> bool {
         match self {
-            Self::Only(scopes) if scope.kin_in(scopes).next().is_some() => true,
+            Self::Only(scopes) if scopes.has_kin_of(scope) => true,
             _ => self.contains(scope),
         }
     }
@@ -110,9 +110,7 @@ impl ScopeSet {
     pub fn in_regions_of(&self, other: &Self) -> Self {
         match self {
             Self::Everything => other.clone(),
-            Self::Only(own) => {
-                Self::only(own.iter().copied().filter(|it| other.has_region_of(*it)))
-            }
+            Self::Only(own) => Self::only(own.unordered().filter(|it| other.has_region_of(*it))),
         }
     }
 
@@ -121,8 +119,8 @@ impl ScopeSet {
         let Self::Only(scopes) = self else {
             return None;
         };
-        let mut scopes = Vec::from_iter(scopes);
-        scopes.dedup_by(|one, other| one.shares_region_with(**other));
+        let mut scopes = Vec::from_iter(scopes.unordered());
+        scopes.dedup_by(|one, other| one.shares_region_with(*other));
         Some(scopes.len())
     }
 

@@ -321,7 +321,7 @@ impl Replica {
         if let Some(staying) = due.put_off
             && let ScopeSet::Only(shown) = self.store.snapshot().shown_scopes()
         {
-            schedule.to_hide.extend(&staying & &shown);
+            schedule.to_hide.extend(&staying & &*shown);
         }
         if self
             .receipts

@@ -517,7 +517,7 @@ impl Node {
             .held_more_at
             .is_some_and(|at| at.elapsed() < SCOPE_CHANGE_PATIENCE);
 
-        let hidden = ScopeSet::Only(self.store.snapshot().hidden_scopes().clone());
+        let hidden = ScopeSet::Only(self.store.snapshot().hidden_scopes().into());
 
         let mut suppliers = Suppliers::default();
         for (connection, status) in connections.iter().zip(statuses) {

@@ -82,11 +82,11 @@ struct Rest {
 
 /// The periods that `own` has stored and is not to hold, although it is to hold their regions.
 fn past_periods(own: &Member, snapshot: &Snapshot) -> BTreeSet<ScopeId> {
-    let ScopeSet::Only(stored) = snapshot.holdings() else {
+    let (ScopeSet::Only(stored), ScopeSet::Only(due)) = (snapshot.holdings(), &own.holdings) else {
         return BTreeSet::new();
     };
-    let is_past = |it: &ScopeId| !own.holdings.contains(*it) && own.holdings.has_region_of(*it);
-    stored.iter().copied().filter(is_past).collect()
+    let undue = stored.minus(due);
+    undue.unordered().filter(|it| due.has_kin_of(*it)).collect()
 }
 
 impl Leaving {
@@ -120,7 +120,7 @@ impl Leaving {
         }
         if !self.may_hide.load(Ordering::Relaxed) {
             past.retain(|it| !snapshot.hidden_scopes().contains(it));
-            return own.holdings.union(&ScopeSet::Only(past));
+            return own.holdings.union(&ScopeSet::only(past));
         }
         if let Some(Hold {
             readable: Some(readable),
@@ -133,7 +133,7 @@ impl Leaving {
         past.retain(|it| {
             own.readable.contains(*it) && !hidden.contains(it) && !periods.let_go.contains(it)
         });
-        own.holdings.union(&ScopeSet::Only(past))
+        own.holdings.union(&ScopeSet::only(past))
     }
 
     /// Whether it keeps a period for the sake of its own edits of retired rows.

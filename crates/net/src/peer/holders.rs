@@ -112,7 +112,7 @@ impl Needs {
             return None;
         };
         let snapshot = node.store.snapshot();
-        let mut all = &own | snapshot.hidden_scopes();
+        let mut all = &*own | snapshot.hidden_scopes();
         all.extend(node.replica.scopes_of_stranded_batches());
         if let ScopeSet::Only(stored) = snapshot.holdings() {
             all.extend(stored);
@@ -123,7 +123,7 @@ impl Needs {
             has_holder_of_all: own.is_empty(),
             detours: node.search.detours.due(Instant::now()),
             all,
-            own,
+            own: own.to_set(),
         })
     }
 

@@ -521,7 +521,7 @@ impl UnsyncedCommits {
         self.trails
             .range_mut(..single(ScopeId(0)))
             .for_each(&mut visit);
-        for scope in named | &BTreeSet::from([ScopeId::GLOBAL]) {
+        for scope in &**named | &BTreeSet::from([ScopeId::GLOBAL]) {
             let name = single(scope);
             self.trails.range_mut(&name..=&name).for_each(&mut visit);
         }

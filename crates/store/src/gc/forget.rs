@@ -33,7 +33,7 @@ pub(crate) const TO_HIDE: &[u8] = b"store/hidden";
 pub fn without_hidden<'a>(holdings: &'a ScopeSet, hidden: &BTreeSet<ScopeId>) -> Cow<'a, ScopeSet> {
     match holdings {
         ScopeSet::Only(held) if !hidden.is_empty() => {
-            Cow::Owned(ScopeSet::only(held.difference(hidden).copied()))
+            Cow::Owned(ScopeSet::of_list(held.minus(&hidden.into())))
         }
         _ => Cow::Borrowed(holdings),
     }

@@ -34,7 +34,7 @@ impl Store {
             if let ScopeSet::Only(scopes) = scopes
                 && scopes.len() > 1
             {
-                groups.insert(scopes);
+                groups.insert(scopes.to_set());
             }
         }
         let is_first = self.pipeline.borders.lock().groups.is_none();

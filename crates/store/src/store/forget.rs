@@ -29,7 +29,7 @@ impl Store {
         let ScopeSet::Only(shown) = basis.shown_scopes() else {
             return Ok(());
         };
-        let runs = hide(&self.shared, &mut publisher.staged, &(scopes & &shown))?;
+        let runs = hide(&self.shared, &mut publisher.staged, &(scopes & &*shown))?;
         publisher.merge(&runs, Version::PENDING)?;
         publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)
     }

@@ -282,7 +282,7 @@ impl Collector {
         }
         let mut scopes = BTreeSet::from_iter(snapshot.scopes_with_tombstones()?);
         scopes.extend(snapshot.scopes_with_questions()?);
-        for scope in snapshot.scopes_in(&ScopeSet::Only(scopes)) {
+        for scope in snapshot.scopes_in(&ScopeSet::Only(scopes.into())) {
             let epochs = self.epochs.lock();
             let is_waiting = epochs.scopes.get(&scope).is_some_and(GcEpoch::is_waiting);
             drop(epochs);

@@ -72,7 +72,7 @@ impl Glossary {
                 ScopeSet::Only(list)
                     if 2 * list.intersection(base).count() > base.len() + LEAST_SAVING =>
                 {
-                    let lacking = base - list;
+                    let lacking = base - &**list;
                     list.retain(|scope| !base.contains(scope));
                     Some(lacking)
                 }
@@ -100,7 +100,7 @@ impl Glossary {
         };
         for (list, lacking) in lists.into_iter().zip(&abbreviation.lacking) {
             if let (ScopeSet::Only(list), Some(lacking)) = (list, lacking) {
-                list.extend(base.difference(lacking));
+                list.extend(base.difference(lacking).copied());
             }
         }
         true

@@ -206,7 +206,7 @@ impl Manifest {
                 if 2 * sent.len() > asked.len() + LEAST_SAVING =>
             {
                 self.is_inverted = true;
-                ScopeSet::Only(asked - &sent)
+                ScopeSet::Only(asked.minus(&sent))
             }
             (scopes, _) => scopes,
         });
@@ -218,7 +218,7 @@ impl Manifest {
             && let (Some(ScopeSet::Only(listed)), ScopeSet::Only(asked)) =
                 (&mut self.whole_in, asked_for)
         {
-            *listed = asked - listed;
+            *listed = asked.minus(listed);
         }
     }
 

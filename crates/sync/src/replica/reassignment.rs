@@ -128,20 +128,19 @@ impl Replica {
 
     fn replaced_scopes(&self, snapshot: &Snapshot) -> BTreeSet<ScopeId> {
         let own = self.store.node();
-        let ScopeSet::Only(mut shown) = snapshot.shown_scopes() else {
+        let ScopeSet::Only(shown) = snapshot.shown_scopes() else {
             return BTreeSet::new();
         };
         let Some(ScopeSet::Only(due)) = self.authority.rights(&own).map(|it| it.read) else {
             return BTreeSet::new();
         };
-        if due.is_subset(&shown)
+        if shown.includes(&due)
             || self.authority.role(&own) != NodeRole::Tablet
             || self.reassignment.may_be_torn()
         {
             return BTreeSet::new();
         }
-        shown.retain(|scope| !due.contains(scope));
-        shown
+        shown.minus(&due).to_set()
     }
 
     /// The scopes that this node must hand over and does not hold, since only a stranded batch has rows of them.

@@ -231,7 +231,7 @@ fn drop_scopes(replica: &Replica, scopes: &ScopeDrop) -> Result<()> {
                 && !held.is_empty()
             {
                 lost.retain(|scope| !scopes.keep.contains(*scope));
-                replica.hide_scopes(lost);
+                replica.hide_scopes(lost.to_set());
             }
             Ok(())
         }

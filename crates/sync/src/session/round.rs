@@ -110,13 +110,13 @@ impl Permissions {
             .intersection(&ours.write)
             .intersection(&theirs.write);
         let peer_may_go_back = authority.may_go_back(peer);
-        let outgoing = ScopeSet::Only(replica.outgoing_scopes(&snapshot));
+        let outgoing = ScopeSet::only(replica.outgoing_scopes(&snapshot));
         let mut keep = ours
             .read
             .union(&outgoing)
-            .union(&ScopeSet::Only(authority.scopes_to_keep()));
+            .union(&ScopeSet::only(authority.scopes_to_keep()));
         if !is_peer_trusted {
-            keep = keep.union(&ScopeSet::Only(hidden.clone()));
+            keep = keep.union(&ScopeSet::Only(hidden.into()));
         }
         let may_hand_over =
             !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
@@ -853,7 +853,7 @@ impl Round {
             let will_go = is_handing_over && sender.scopes.contains(*scope);
             !permissions.reads.contains(*scope) && !will_go && !outgoing.contains(scope)
         });
-        replica.hide_scopes(lost);
+        replica.hide_scopes(lost.to_set());
     }
 
     /// It stays so until dropping or hiding the scopes ends the round, unless the drop has to wait for another depot.

@@ -608,7 +608,7 @@ impl Clerk<'_> {
             return ScopeSet::Everything;
         }
         let own = match self.change.shown {
-            ScopeSet::Only(own) => Some(own),
+            ScopeSet::Only(own) => Some(&**own),
             ScopeSet::Everything => None,
         };
         let mut companions = scopes.clone();
@@ -617,7 +617,7 @@ impl Clerk<'_> {
                 companions.extend(group);
             }
         }
-        ScopeSet::Only(companions)
+        ScopeSet::Only(companions.into())
     }
 
     fn recent_writers(&mut self, scope: ScopeId) -> Vec<WriterId> {

@@ -56,7 +56,7 @@ impl Spares {
     pub(crate) fn review(&self, store: &Store) -> Result<()> {
         let (stored, now) = (store.snapshot(), (store.options().clock)());
         let shown = match stored.shown_scopes() {
-            ScopeSet::Only(shown) => shown,
+            ScopeSet::Only(shown) => shown.to_set(),
             // It may have been a tablet at the move.
             ScopeSet::Everything => BTreeSet::from([ScopeId::DEPOTS]),
         };
