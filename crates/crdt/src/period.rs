@@ -110,6 +110,7 @@ impl ScopeSet {
     pub fn in_regions_of(&self, other: &Self) -> Self {
         match self {
             Self::Everything => other.clone(),
+            Self::Only(own) if other.includes(self) => Self::of_list(own.clone()),
             Self::Only(own) => Self::only(own.unordered().filter(|it| other.has_region_of(*it))),
         }
     }
@@ -119,9 +120,7 @@ impl ScopeSet {
         let Self::Only(scopes) = self else {
             return None;
         };
-        let mut scopes = Vec::from_iter(scopes.unordered());
-        scopes.dedup_by(|one, other| one.shares_region_with(*other));
-        Some(scopes.len())
+        Some(scopes.regions().len())
     }
 
     /// Whether `scope` is a period of one of its regions that is later than all those which it has. Its holder has then yet to

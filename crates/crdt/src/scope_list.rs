@@ -3,12 +3,13 @@
 //! Each session compares, joins and intersects the sets of both its nodes at every step, and with ageing those have up to 300
 //! periods for each region. So a set is kept as runs of consecutive weeks, of which a region has one or two, and its copies share them.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeSet, btree_set};
 use std::fmt;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
-use crate::{ScopeId, Week};
+use crate::{RegionId, ScopeId, Week};
 
 /// The scopes of a [`ScopeSet::Only`](crate::ScopeSet::Only). Its own methods take time for each run. It can also be read as a
 /// [`BTreeSet`], which is made when first needed, and takes time and room for each scope.
@@ -86,6 +87,24 @@ impl ScopeList {
         }
         let (ScopeId(first), ScopeId(last)) = scope.region_range().into_inner();
         self.within(Run { first, last }).next().is_some()
+    }
+
+    /// The regions that its scopes are of, in order.
+    pub fn regions(&self) -> Vec<RegionId> {
+        let mut regions = Vec::new();
+        for run in &self.0.runs {
+            let mut next = Some(run.first);
+            while let Some(scope) = next.filter(|it| *it <= run.last).map(scope_at) {
+                regions.push(scope.region());
+                let last = scope
+                    .region_key()
+                    .map_or(place(scope), |_| scope.0 | 0xffff);
+                next = last.checked_add(1);
+            }
+        }
+        regions.sort();
+        regions.dedup();
+        regions
     }
 
     pub fn len(&self) -> usize {
@@ -175,6 +194,19 @@ impl PartialEq for ScopeList {
 
 impl Eq for ScopeList {}
 
+/// The order means nothing.
+impl Ord for ScopeList {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.0.runs.cmp(&other.0.runs)
+    }
+}
+
+impl PartialOrd for ScopeList {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 impl fmt::Debug for ScopeList {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.deref().fmt(formatter)
@@ -262,6 +294,9 @@ mod tests {
                     assert_eq!((&*list, list.len(), list.is_empty()), (&set, set.len(), set.is_empty()));
                     assert_eq!(list, ScopeList::from(set));
                 }
+                let named = ScopeList::from_iter(one.iter().copied().filter(|it| *it != ScopeId::LOCAL));
+                let regions = BTreeSet::from_iter(named.iter().map(|it| it.region()));
+                assert_eq!(named.regions(), Vec::from_iter(regions));
                 assert_eq!(ours == theirs, one == other);
                 assert_eq!(ours.includes(&theirs), one.is_superset(other));
                 assert_eq!(ours.contains(&scope), one.contains(&scope));

@@ -35,17 +35,19 @@
 pub(crate) mod arrivals;
 pub(crate) mod border;
 pub(crate) mod clerk;
+pub(crate) mod doubts;
 mod namers;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use siding_crdt::{Crossing, Dependency, Head, ScopeId, ScopeSet, Seq, WriterId};
+use siding_crdt::{Crossing, Dependency, Head, ScopeId, ScopeList, ScopeSet, Seq, WriterId};
 
 use crate::gc::forget::without_hidden;
 use crate::keys::Lane;
 use crate::moves::borders::arrivals::Arrivals;
-use crate::moves::borders::border::{Border, entries};
+use crate::moves::borders::border::{Border, Entry, entries};
 use crate::moves::borders::namers::Namers;
 use crate::read::snapshot::{Facts, Snapshot, TableInDoubt};
 use crate::rocks::own_heads::NotedHead;
@@ -53,6 +55,7 @@ use crate::rocks::own_heads::NotedHead;
 /// What the stored heads say of moves, by the scope that rows have left.
 #[derive(Default)]
 pub(crate) struct Borders {
+    /// A scope has none while heads say only that transactions wrote in it, since that brings no doubt and calls for no record.
     pub(crate) by_origin: BTreeMap<ScopeId, Border>,
     namers: Namers,
     /// Whether any head names a move.
@@ -60,7 +63,7 @@ pub(crate) struct Borders {
     /// Whether a merge of this run was called off because two moves of a row had raced.
     pub(crate) has_met_race: bool,
     /// The sets of several scopes that members hold, once [`Store::set_scope_groups`](crate::Store::set_scope_groups) has told them.
-    pub(crate) groups: Option<BTreeSet<BTreeSet<ScopeId>>>,
+    pub(crate) groups: Option<BTreeSet<ScopeList>>,
     /// What no change has looked at yet. While there is one, even if it is empty, the next change looks at every border.
     pub(crate) review: Option<Arrivals>,
     /// See [`BorderView::set_settled`](crate::BorderView::set_settled).
@@ -99,7 +102,10 @@ impl Borders {
     ) {
         let mut changed = BTreeSet::new();
         let heads = Vec::from_iter(heads.iter().map(|(lane, head)| (*lane, head)));
-        let lapses = self.namers.lapses(&heads);
+        for &(lane, head) in &heads {
+            self.open_borders_for(lane, head);
+        }
+        let lapses = (self.namers).lapses(&heads, |origin| self.by_origin.contains_key(&origin));
         for (lane, head) in heads {
             changed.extend(self.add(lane, head));
         }
@@ -126,17 +132,34 @@ impl Borders {
     /// Takes in one stored head, and lists the borders that this changes.
     pub(crate) fn add(&mut self, lane: Lane, head: &Head) -> Vec<ScopeId> {
         self.has_moves |= head.moves.names_a_move();
+        self.open_borders_for(lane, head);
         self.namers.store(lane, head);
         let mut changed = Vec::new();
         for (origin, entry) in entries(lane, head) {
-            let border = self.by_origin.entry(origin);
-            let border = border.or_insert_with(|| Border::new(origin));
-            if border.lacks(&entry) {
+            if let Some(border) = self.by_origin.get_mut(&origin)
+                && border.lacks(&entry)
+            {
                 border.add(entry);
                 changed.push(origin);
             }
         }
         changed
+    }
+
+    fn open_borders_for(&mut self, lane: Lane, head: &Head) {
+        for origin in origins_of_moves(lane, head) {
+            if let Cow::Owned(border) = self.border(origin) {
+                self.by_origin.insert(origin, border);
+            }
+        }
+    }
+
+    /// All that the stored heads say of a scope.
+    pub(crate) fn border(&self, origin: ScopeId) -> Cow<'_, Border> {
+        match self.by_origin.get(&origin) {
+            Some(border) => Cow::Borrowed(border),
+            None => Cow::Owned(Border::new(origin, self.namers.about(origin))),
+        }
     }
 
     /// What a transaction of `writer` names for the rows of `arrivals`.
@@ -192,9 +215,16 @@ impl Borders {
 
     fn add_to_previews(&self, previews: &mut BTreeMap<ScopeId, Preview>, heads: &[(Lane, &Head)]) {
         for &(lane, head) in heads {
+            for origin in origins_of_moves(lane, head) {
+                if !self.by_origin.contains_key(&origin) {
+                    self.preview_of(previews, origin);
+                }
+            }
+        }
+        for &(lane, head) in heads {
             for (origin, entry) in entries(lane, head) {
                 let stored = self.by_origin.get(&origin);
-                if stored.is_some_and(|stored| !stored.lacks(&entry)) {
+                if !stored.map_or_else(|| previews.contains_key(&origin), |it| it.lacks(&entry)) {
                     continue;
                 }
                 let preview = self.preview_of(previews, origin);
@@ -204,7 +234,8 @@ impl Borders {
                 }
             }
         }
-        for lapse in self.namers.lapses(heads) {
+        let matters = |it| self.by_origin.contains_key(&it) || previews.contains_key(&it);
+        for lapse in self.namers.lapses(heads, matters) {
             self.preview_of(previews, lapse.origin).border.lower(&lapse);
         }
     }
@@ -214,14 +245,26 @@ impl Borders {
         previews: &'a mut BTreeMap<ScopeId, Preview>,
         origin: ScopeId,
     ) -> &'a mut Preview {
-        previews.entry(origin).or_insert_with(|| {
-            let stored = self.by_origin.get(&origin).cloned();
-            Preview {
-                border: stored.unwrap_or_else(|| Border::new(origin)),
-                changed_in: BTreeSet::new(),
-            }
+        previews.entry(origin).or_insert_with(|| Preview {
+            border: self.border(origin).into_owned(),
+            changed_in: BTreeSet::new(),
         })
     }
+}
+
+/// The scopes of which `head` says more than that transactions wrote in them.
+fn origins_of_moves(lane: Lane, head: &Head) -> Vec<ScopeId> {
+    if head.moves.is_empty() {
+        return Vec::new();
+    }
+    let is_of_a_move = |(origin, entry): &(ScopeId, Entry<'_>)| match entry {
+        Entry::Named(naming, _) => head.is_record() || !naming.is_of_a_write_in(*origin),
+        _ => true,
+    };
+    let all = entries(lane, head).into_iter().filter(is_of_a_move);
+    let mut origins = Vec::from_iter(all.map(|(origin, _)| origin));
+    origins.dedup();
+    origins
 }
 
 /// One border as it would be after a change.

@@ -13,8 +13,8 @@ use crate::input::terms::Terms;
 use crate::keys::{self, Lane};
 use crate::moves::borders::Borders;
 use crate::moves::borders::arrivals::Arrivals;
-use crate::moves::borders::border::Doubt;
 use crate::moves::borders::clerk::{Change, Findings};
+use crate::moves::borders::doubts::{Before, Doubt};
 use crate::read::snapshot::{Snapshot, row_key};
 use crate::shared::Shared;
 use crate::size::Size;
@@ -34,7 +34,7 @@ impl Store {
             if let ScopeSet::Only(scopes) = scopes
                 && scopes.len() > 1
             {
-                groups.insert(scopes.to_set());
+                groups.insert(scopes);
             }
         }
         let is_first = self.pipeline.borders.lock().groups.is_none();
@@ -164,27 +164,20 @@ impl BorderView {
         all.flat_map(|border| border.doubts(&shown, None)).collect()
     }
 
-    /// The doubts that this node does not have now, and would have if it merged `heads` and then showed the scopes `shown`.
+    /// Doubts that this node does not have now, and would have if it merged `heads` and then showed the scopes `shown`. They
+    /// need not be all, but each of the heads that has a part in any has one in these.
     pub fn new_doubts(&self, heads: &[(Lane, &Head)], shown: &ScopeSet) -> Vec<Doubt> {
-        let (shown_now, node) = (self.shared.snapshot().shown_scopes(), Some(self.node()));
+        let (shown_now, node) = (self.shared.snapshot().shown_scopes(), self.node());
         let borders = self.borders.lock();
         let mut doubts = Vec::new();
         for (origin, preview) in borders.preview(heads, *shown != shown_now) {
-            let mut found = preview.border.doubts(shown, node);
             // A node that shows both scopes clears these itself, unless the merge finds that the moves were of one row.
-            if shown.contains(origin) && !borders.has_met_race {
-                found.retain(|doubt| doubt.arrival.is_none() || doubt.is_handed_over);
-            }
-            if let Some(stored) = borders.by_origin.get(&origin)
-                && !found.is_empty()
-            {
-                let present = BTreeSet::from_iter(stored.doubts(&shown_now, node));
-                found.retain(|doubt| !present.contains(doubt));
-                for doubt in &mut found {
-                    stored.excuse_stored(doubt);
-                }
-            }
-            doubts.append(&mut found);
+            let clears_itself = shown.contains(origin) && !borders.has_met_race;
+            let before = Before {
+                border: &borders.border(origin),
+                shown: &shown_now,
+            };
+            doubts.extend((preview.border).new_doubts(&before, (shown, node), clears_itself));
             if shown.contains(origin) && !shown_now.contains(origin) {
                 doubts.extend(preview.border.doubts_of_gain(shown));
             }

@@ -5,7 +5,7 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use siding_store::{Doubt, Head, ScopeId, ScopeSet, Seq};
+use siding_store::{Doubt, ScopeId, ScopeSet, Seq, Suspects};
 
 use crate::apply::readiness::{Group, catalog_of};
 use crate::authority::Authority;
@@ -150,32 +150,22 @@ fn is_from_a_dropped_period(doubt: &Doubt, transfers: &[Heads], scopes: &ScopeSe
         && bringers.all(|it| !it.is_from_depot || it.manifest.is_passed_on())
 }
 
-/// Those of a transfer's heads that say anything of other scopes, by their own. With many periods, there are thousands of doubts too.
+/// Those of a transfer's heads that say anything of other scopes.
 struct Heads<'a> {
     transfer: &'a Transfer,
-    by_scope: BTreeMap<ScopeId, Vec<&'a (Lane, Head)>>,
+    suspects: Suspects<'a>,
 }
 
 impl<'a> Heads<'a> {
     fn of(transfer: &'a Transfer) -> Self {
-        let mut by_scope = BTreeMap::<_, Vec<_>>::new();
-        for head in &transfer.requirements.across_scopes {
-            by_scope.entry(head.0.0).or_default().push(&**head);
-        }
-        Self { transfer, by_scope }
+        let heads = transfer.requirements.across_scopes.iter();
+        let suspects = Suspects::of(heads.map(|it| (it.0, &it.1)));
+        Self { transfer, suspects }
     }
 
     /// The scope of one that brings a side of `doubt`.
     fn bring(&self, doubt: &Doubt) -> Option<ScopeId> {
-        // If both do, it is the first.
-        let mut scopes = [doubt.named_in, doubt.to];
-        scopes.sort_unstable();
-        scopes.into_iter().find(|scope| {
-            let mut heads = self.by_scope.get(scope).into_iter().flatten();
-            heads.any(|(lane, head)| {
-                doubt.is_named_by(*lane, head) || doubt.arrives_with(*lane, head)
-            })
-        })
+        self.suspects.bring(doubt)
     }
 }
 

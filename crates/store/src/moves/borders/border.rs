@@ -1,4 +1,4 @@
-//! All that some heads say of one scope and of the rows that have left it, and the doubts that follow. It is a pure function of those heads.
+//! All that some heads say of one scope and of the rows that have left it. It is a pure function of those heads.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,11 +8,9 @@ use siding_crdt::version_vector::require;
 use siding_crdt::{
     Crossing, Dependency, Head, NodeId, Origin, ScopeId, ScopeSet, Seq, TableId, WriterId,
 };
-use siding_disk::Fetch;
 
 use crate::keys::Lane;
 use crate::moves::borders::namers::Lapse;
-use crate::read::snapshot::TableInDoubt;
 
 /// That heads of one scope name a lane of the border's scope, or a lane of exits from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +20,13 @@ pub(super) struct Naming {
     /// Where their transactions wrote. A node that shows this scope has those writes.
     pub(super) written_in: ScopeId,
     pub(super) lane: Lane,
+}
+
+impl Naming {
+    /// Whether it is of a transaction that wrote in the border's scope, `origin`, as opposed to a row that had left.
+    pub(super) fn is_of_a_write_in(self, origin: ScopeId) -> bool {
+        (self.written_in, self.lane.0) == (origin, origin)
+    }
 }
 
 /// One thing that a head says of a border.
@@ -114,66 +119,6 @@ pub(super) fn namings(
     })
 }
 
-/// A reason why a state might show half of a transaction. It ends when a node that holds `from` and `to` has had that state's heads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Doubt {
-    /// The scope that rows have left.
-    pub from: ScopeId,
-    /// The scope that they have gone to.
-    pub to: ScopeId,
-    /// What a head names.
-    pub named: Dependency,
-    /// The scope of that head.
-    pub named_in: ScopeId,
-    /// Whether it is named only because this node wrote it, in a scope that it has given up.
-    pub is_handed_over: bool,
-    /// The arrival whose rows are shown in `to`, and may lack writes. `None` if they are still shown in `from`.
-    pub arrival: Option<Dependency>,
-    /// Heads that name no more than this, or bring no later arrival than that, are not to blame.
-    excused: (Seq, Seq),
-}
-
-impl From<Fetch> for Doubt {
-    fn from(fetch: Fetch) -> Self {
-        Self {
-            from: fetch.from,
-            to: fetch.arrival.scope,
-            named: fetch.named,
-            named_in: fetch.named_in,
-            is_handed_over: false,
-            arrival: Some(fetch.arrival),
-            excused: (0, 0),
-        }
-    }
-}
-
-impl Doubt {
-    /// Whether the arrival is not stored yet.
-    pub fn has_new_arrival(&self) -> bool {
-        self.arrival.is_some_and(|it| it.position > self.excused.1)
-    }
-
-    /// Whether `head` is one that names what is not cleared.
-    pub fn is_named_by(&self, (scope, _): Lane, head: &Head) -> bool {
-        let mut named = namings(scope, head.dependencies(), &head.moves.crossings);
-        scope == self.named_in
-            && named.any(|(origin, naming, position)| {
-                (origin, naming.lane) == (self.from, self.named.lane()) && position > self.excused.0
-            })
-    }
-
-    /// Whether `head` is one that brings the arrival.
-    pub fn arrives_with(&self, (scope, _): Lane, head: &Head) -> bool {
-        let (Some(arrival), Some(Record::Clearance(clearance))) =
-            (self.arrival, head.moves.record.as_deref())
-        else {
-            return false;
-        };
-        (clearance.from, scope) == (self.from, self.to)
-            && clearance.is_of((arrival.writer, self.excused.1.saturating_add(1)))
-    }
-}
-
 /// The rows that have lived in the border's scope, and have come into one other.
 #[derive(Clone, Default)]
 pub(super) struct Destination {
@@ -184,18 +129,12 @@ pub(super) struct Destination {
 }
 
 impl Destination {
-    fn clearances(&self) -> impl Iterator<Item = &Clearance> {
+    pub(super) fn clearances(&self) -> impl Iterator<Item = &Clearance> {
         self.clearances.values().map(|(_, clearance)| &**clearance)
     }
 
     pub(super) fn arrivals(&self) -> impl Iterator<Item = (WriterId, Seq)> {
         self.arrivals.iter().map(|(writer, at)| (*writer, *at))
-    }
-
-    /// How far `lane` is cleared for one arrival.
-    pub(super) fn reach(&self, arrival: (WriterId, Seq), lane: Lane) -> Seq {
-        let clearances = self.clearances().filter(|it| it.is_of(arrival));
-        clearances.map(|it| it.reach(lane)).max().unwrap_or(0)
     }
 
     /// The exits that its mover has named for an arrival, if it could not tell the border's scope itself.
@@ -227,10 +166,10 @@ impl Border {
         reached.map(|(to, _)| [self.scope, *to])
     }
 
-    pub(super) fn new(scope: ScopeId) -> Self {
+    pub(super) fn new(scope: ScopeId, named: BTreeMap<Naming, Seq>) -> Self {
         Self {
             scope,
-            named: BTreeMap::new(),
+            named,
             named_elsewhere: BTreeMap::new(),
             handed_over: BTreeMap::new(),
             destinations: BTreeMap::new(),
@@ -405,145 +344,6 @@ impl Border {
             }
         }
         writes
-    }
-
-    /// Those of a node that shows the scopes `shown`. What `node` has handed over counts as named.
-    pub(crate) fn doubts(&self, shown: &ScopeSet, node: Option<NodeId>) -> Vec<Doubt> {
-        let mut named = self.named_in(shown, node);
-        named.retain(|(naming, _)| !shown.contains(naming.written_in));
-        let mut doubts = Vec::new();
-        for to in self.destinations.keys().filter(|to| shown.contains(**to)) {
-            doubts.extend(self.uncleared(*to, &named));
-        }
-        for &(naming, position) in named.iter().filter(|_| shown.contains(self.scope)) {
-            // A node that shows the arrival tells the old scope itself.
-            let (entered, mover) = naming.lane;
-            let destination = self
-                .destinations
-                .get(&entered)
-                .filter(|_| shown.contains(entered));
-            let arrived = destination.and_then(|it| it.arrivals.get(&mover));
-            let told = self
-                .departures
-                .get(&naming.lane)
-                .max(arrived)
-                .copied()
-                .unwrap_or(0);
-            if told < position {
-                doubts.push(Doubt {
-                    from: self.scope,
-                    to: naming.written_in,
-                    named: Dependency::at(naming.lane, position),
-                    named_in: naming.by,
-                    is_handed_over: self.named.get(&naming) != Some(&position),
-                    arrival: None,
-                    excused: (told, 0),
-                });
-            }
-        }
-        doubts
-    }
-
-    /// Those of a node that gains the border's scope before that has heard of the rows which the node shows elsewhere. It may have
-    /// collected such a row, and nothing would then tell the node that the row is deleted.
-    pub(crate) fn doubts_of_gain(&self, shown: &ScopeSet) -> Vec<Doubt> {
-        let mut exits = self.exits_to(shown);
-        exits.retain(|exit| self.departures.get(&exit.lane()) < Some(&exit.position));
-        let doubt = |exit: Dependency| Doubt {
-            from: self.scope,
-            to: exit.scope,
-            named: exit,
-            named_in: self.scope,
-            is_handed_over: false,
-            arrival: None,
-            excused: (Seq::MAX, 0),
-        };
-        exits.into_iter().map(doubt).collect()
-    }
-
-    /// The pairs of one of `named` and an arrival in `to` that no record clears.
-    pub(super) fn uncleared(&self, to: ScopeId, named: &[(Naming, Seq)]) -> Vec<Doubt> {
-        let (destination, mut doubts) = (&self.destinations[&to], Vec::new());
-        let is_of_all = |it: &&Clearance| destination.arrivals().all(|arrival| it.is_of(arrival));
-        let of_all = Vec::from_iter(destination.clearances().filter(is_of_all));
-        for &(naming, position) in named {
-            // Nearly always, the newest clearance is of all arrivals.
-            let reach = of_all.iter().map(|it| it.reach(naming.lane)).max();
-            if reach >= Some(position) {
-                continue;
-            }
-            for arrival @ (mover, arrived_at) in destination.arrivals() {
-                let since = self.aware_since(naming.lane, to, arrival);
-                let unaware = since.map_or(position, |since| since.min(position));
-                if reach.unwrap_or(0) >= unaware {
-                    continue;
-                }
-                let cleared = destination.reach(arrival, naming.lane);
-                if cleared < unaware {
-                    doubts.push(Doubt {
-                        from: self.scope,
-                        to,
-                        named: Dependency::at(naming.lane, position),
-                        named_in: naming.by,
-                        is_handed_over: self.named.get(&naming) != Some(&position),
-                        arrival: Some(Dependency::at((to, mover), arrived_at)),
-                        excused: (cleared, 0),
-                    });
-                }
-            }
-        }
-        doubts
-    }
-
-    /// The position of `lane` after which it has no write to the rows of an arrival in `to`.
-    fn aware_since(
-        &self,
-        (scope, writer): Lane,
-        to: ScopeId,
-        arrival: (WriterId, Seq),
-    ) -> Option<Seq> {
-        let (_, awareness) = self
-            .awareness
-            .get(&writer)
-            .filter(|_| scope == self.scope)?;
-        let by_route = || {
-            let mut exits = self.destinations[&to].route_of(arrival)?.iter();
-            exits.try_fold(0, |last, exit| Some(awareness.since(*exit)?.max(last)))
-        };
-        let directly = awareness.since(Dependency::at((to, arrival.0), arrival.1));
-        directly.into_iter().chain(by_route()).min()
-    }
-
-    /// Rows that are still shown where they were count as whole, since only a release lets such a state be applied.
-    pub(super) fn tables_in_doubt(&self, shown: &ScopeSet) -> BTreeSet<TableInDoubt> {
-        let mut tables = BTreeSet::new();
-        if !self.destinations.keys().any(|to| shown.contains(*to)) {
-            return tables;
-        }
-        for doubt in self.doubts(shown, None) {
-            let Doubt { from, to, .. } = doubt;
-            if doubt.arrival.is_some() {
-                let arrived = self.destinations[&to].tables.iter();
-                tables.extend(arrived.map(|&table| TableInDoubt { table, from, to }));
-            }
-        }
-        tables
-    }
-
-    /// Takes the blame for `doubt` off the heads that bring no more than this border has.
-    pub(crate) fn excuse_stored(&self, doubt: &mut Doubt) {
-        for (naming, position) in &self.named {
-            let is_alike = doubt.arrival.is_some() || naming.written_in == doubt.to;
-            if (naming.by, naming.lane) == (doubt.named_in, doubt.named.lane()) && is_alike {
-                doubt.excused.0 = doubt.excused.0.max(*position);
-            }
-        }
-        if let (Some(arrival), Some(destination)) =
-            (doubt.arrival, self.destinations.get(&doubt.to))
-        {
-            let stored = destination.arrivals.get(&arrival.writer);
-            doubt.excused.1 = stored.copied().unwrap_or(0);
-        }
     }
 }
 

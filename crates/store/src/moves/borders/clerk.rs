@@ -10,7 +10,7 @@ use siding_crdt::version_vector::moves::{
     Awareness, Clearance, Departure, HandOver, Record, Route,
 };
 use siding_crdt::{
-    Dependency, Head, Moves, Origin, ScopeId, ScopeSet, Seq, VersionVector, WriterId,
+    Dependency, Head, Moves, Origin, ScopeId, ScopeList, ScopeSet, Seq, VersionVector, WriterId,
 };
 use siding_disk::{Error, Fetch, Result};
 
@@ -107,11 +107,11 @@ impl Change<'_> {
             }
         }
         if !findings.arrivals.0.is_empty() {
-            // This may be the first move.
-            borders.add_to_previews(&mut previews, &heads);
+            // This may be the first move out of a scope.
             for (origin, _) in findings.arrivals.0.keys() {
                 borders.preview_of(&mut previews, *origin);
             }
+            borders.add_to_previews(&mut previews, &heads);
             // What the writer has said of a scope must be put right even if no head names this write yet.
             for (_, home) in &findings.written {
                 let border = borders.by_origin.get(home);
@@ -153,11 +153,7 @@ impl Change<'_> {
                 }
             }
         }
-        let has_doubts = |it: &Preview| {
-            !it.border
-                .doubts(self.shown, Some(self.origin.node))
-                .is_empty()
-        };
+        let has_doubts = |it: &Preview| it.border.has_doubts(self.shown, self.origin.node);
         // Sync has waited for the clearances of what was announced.
         if is_swap && hands_over_anew && previews.values().any(has_doubts) {
             return Err(Error::BringsDoubt);
@@ -280,7 +276,7 @@ impl Clerk<'_> {
             let has_arrival = entered.contains(&to);
             if has_arrival || (shown.contains(to) && noticing.has_region_of(to)) {
                 let named = self.to_clear(&border, to)?;
-                if has_arrival || !border.uncleared(to, &named).is_empty() {
+                if has_arrival || border.first_uncleared(to, &named).is_some() {
                     self.clear(&mut border, to, &named)?;
                 }
             }
@@ -336,16 +332,15 @@ impl Clerk<'_> {
         if !self.must_stay_whole {
             return Ok(());
         }
-        let doubts = border.doubts(self.change.shown, Some(self.change.origin.node));
-        for doubt in doubts {
-            if let Some(arrival) = doubt.arrival.filter(|it| it.scope == to) {
-                return Err(Error::FetchesRow(Box::new(Fetch {
-                    from: doubt.from,
-                    arrival,
-                    named: doubt.named,
-                    named_in: doubt.named_in,
-                })));
-            }
+        if let Some(doubt) = border.first_doubt_in(to, self.change.shown, self.change.origin.node)
+            && let Some(arrival) = doubt.arrival
+        {
+            return Err(Error::FetchesRow(Box::new(Fetch {
+                from: doubt.from,
+                arrival,
+                named: doubt.named,
+                named_in: doubt.named_in,
+            })));
         }
         Ok(())
     }
@@ -608,16 +603,16 @@ impl Clerk<'_> {
             return ScopeSet::Everything;
         }
         let own = match self.change.shown {
-            ScopeSet::Only(own) => Some(&**own),
+            ScopeSet::Only(own) => Some(own),
             ScopeSet::Everything => None,
         };
-        let mut companions = scopes.clone();
+        let mut companions = ScopeList::from(&scopes);
         for group in self.borders.groups.iter().flatten().chain(own) {
-            if scopes.iter().any(|it| it.kin_in(group).next().is_some()) {
-                companions.extend(group);
+            if scopes.iter().any(|it| group.has_kin_of(*it)) {
+                companions = companions.plus(group);
             }
         }
-        ScopeSet::Only(companions.into())
+        ScopeSet::Only(companions)
     }
 
     fn recent_writers(&mut self, scope: ScopeId) -> Vec<WriterId> {
