@@ -26,3 +26,17 @@ holds a period holds its region. A trial had each period name *only* the region.
 | --- | --- |
 | Records of moves for each region | They change signed heads, and are what protects a node that has dropped one of two periods. |
 | No edit of a time ever moves a row | Full depots would need an index of backdated rows by week. |
+
+## Sets of scopes
+
+Working out permissions was 63% of a depot's CPU on a Monday with ageing ([BRINK-6](bugs/brink-6-periods-multiplied-a-depots-cpu.md)).
+
+| Option | Verdict |
+| --- | --- |
+| Check once a second | Tried. It saved 55% of the morning, and sends rows under rights that have changed. |
+| Keep them until a counter has moved | Only reasoned about. They have some twenty inputs, in four crates, and one is the clock. A later input that forgot the counter would leak rows. |
+| Share the sets, and compare them by identity | Only reasoned about. What a node holds and what it is to hold are equal and not identical, so each step would still walk every period. |
+| **Share the sets, and keep them as runs of weeks** | Chosen (`crdt/src/scope_list.rs`). Permissions are 3% of that morning's CPU, in one profile. |
+
+A period's id has its week XOR a hash, so neighbours in time are not neighbours in order. The runs are of ids with that hash taken out. A region then has two runs, itself and its periods, however long rows are kept.
+There is no cache to go stale, and every other use of rights gains too. Code that walks a set gets a plain one, which is made once. The stored and sent form is as it was.

@@ -3,7 +3,7 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import case, connect, errors, expected_failure, until
+from rig import case, connect, errors, until
 from steps_ageing import RULES, SCHEMA, Calendar
 from steps_region import head_office, regional, tablet_of
 from steps_sizes import NOTES, TABLET_MB
@@ -123,7 +123,6 @@ def cpu_for_a_commit(f, rules):
     f.expect(costs[1] < 2 * costs[0], f"proportion: a commit cost the depot {costs[0]:.1f} ms of CPU, and then {costs[1]:.1f} ms")
 
 
-@expected_failure
 @case("promise", "BRINK-6")
 def retention_rule_leaves_a_depots_cpu_for_a_commit_as_it_was(f):
     """REST-27. A depot has 20 regions. A table gets a rule of eight weeks, and every row is of this week."""
@@ -150,7 +149,6 @@ def update_across_scopes(f, restarts):
     f.expect(peak < 400, f"memory: a depot with 2,560 rows, a cache of 64 MB and no session takes {peak} MB to start")
 
 
-@expected_failure
 @case("promise", "MEND-3")
 def memory_at_a_start_does_not_grow_with_earlier_restarts(f):
     """Each of eight runs makes 56 updates that each cross 128 scopes."""

@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from link import FIELD
-from rig import case, expected_failure, now, until
+from rig import case, now, until
 from steps_photos import SCOPE, TABLE, take
 from steps_sync import DEFECTS
 
@@ -56,7 +56,6 @@ def tablet_holds_moves_back(f, starts):
         node.kill()
 
 
-@expected_failure
 @case("stuck", "TRACE-5")
 def tablet_delivers_its_work_while_it_holds_back_the_moves_of_many_writers(f):
     """Its depots are apart. One has moved rows out of scopes in which the other has had writes, so the first one's batches are rightly held back."""

@@ -63,7 +63,7 @@ pub(crate) struct Borders {
     /// Whether a merge of this run was called off because two moves of a row had raced.
     pub(crate) has_met_race: bool,
     /// The sets of several scopes that members hold, once [`Store::set_scope_groups`](crate::Store::set_scope_groups) has told them.
-    pub(crate) groups: Option<BTreeSet<ScopeList>>,
+    pub(crate) groups: Option<Vec<ScopeList>>,
     /// What no change has looked at yet. While there is one, even if it is empty, the next change looks at every border.
     pub(crate) review: Option<Arrivals>,
     /// See [`BorderView::set_settled`](crate::BorderView::set_settled).

@@ -29,14 +29,16 @@ impl Store {
     /// Tells a depot which scopes each member holds, and has it write the clearances that those members lack. It clears what one
     /// scope's heads name only for the scopes that somebody holds with that one, or each move would write in all that rows have gone to.
     pub fn set_scope_groups(&self, holdings: impl IntoIterator<Item = ScopeSet>) -> Result<()> {
-        let mut groups = BTreeSet::new();
+        let mut groups = Vec::new();
         for scopes in holdings {
             if let ScopeSet::Only(scopes) = scopes
                 && scopes.len() > 1
             {
-                groups.insert(scopes);
+                groups.push(scopes);
             }
         }
+        groups.sort();
+        groups.dedup();
         let is_first = self.pipeline.borders.lock().groups.is_none();
         let unrecorded = match is_first {
             true => self.unrecorded_arrivals()?,
