@@ -27,6 +27,7 @@ mod network;
 mod node;
 mod office_notices;
 mod peer;
+mod precedence;
 mod release;
 mod reserve;
 mod signal;

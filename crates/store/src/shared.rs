@@ -4,6 +4,7 @@
 
 pub(crate) mod brake;
 pub(crate) mod passing;
+pub(crate) mod pause;
 pub(crate) mod writers;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use crate::rocks::engine::Engine;
 use crate::rocks::own_heads::NotedHead;
 use crate::shared::brake::Brake;
 use crate::shared::passing::{BusyTables, Written};
+use crate::shared::pause::Pause;
 use crate::shared::writers::Writers;
 use crate::sort::run::Scratch;
 
@@ -47,6 +49,7 @@ pub(crate) struct Shared {
     /// Shared by the large merges that are running or waiting for their turn. It only tells whether there are any.
     pub(crate) large_merges: RwLock<()>,
     pub(crate) brake: Brake,
+    pub(crate) pause: Pause,
     pub(crate) note_numbers: AtomicU64,
     pub(crate) deferred_compaction: DeferredCompaction,
     pub(crate) current: RwLock<Snapshot>,
@@ -63,9 +66,13 @@ impl Shared {
         self.engine.segment_bytes(&self.options)
     }
 
+    pub(crate) fn take_large_turn(&self) -> MutexGuard<'_, ()> {
+        self.pause.lifted_during(|| self.large_turn.lock())
+    }
+
     /// Waits until no change of any size is under way, and keeps new ones from starting.
     pub(crate) fn lock_all(&self) -> ([MutexGuard<'_, ()>; 2], MutexGuard<'_, CommitLock>) {
-        let turns = [self.large_turn.lock(), self.medium_turn.lock()];
+        let turns = [self.take_large_turn(), self.medium_turn.lock()];
         (turns, self.commit_lock.lock())
     }
 

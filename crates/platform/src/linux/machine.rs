@@ -36,6 +36,12 @@ pub fn uptime() -> Option<Duration> {
     clock_gettime(ClockId::Boottime).try_into().ok()
 }
 
+/// The processor time that this thread has had, to within 20 ms.
+pub fn thread_time() -> Duration {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.try_into().unwrap_or_default()
+}
+
 /// How many files and sockets the process may have open.
 pub fn open_file_limit() -> Option<u64> {
     getrlimit(Resource::Nofile).current

@@ -1,9 +1,11 @@
 //! Facts about the machine.
 
+use windows_sys::Win32::Foundation::FILETIME;
 use windows_sys::Win32::System::SystemInformation::{
     ComputerNameDnsHostname, GetComputerNameExW, GetTickCount64, GlobalMemoryStatusEx,
     MEMORYSTATUSEX,
 };
+use windows_sys::Win32::System::Threading::{GetCurrentThread, GetThreadTimes};
 
 use super::checked;
 
@@ -35,6 +37,17 @@ pub fn rough_milliseconds() -> u64 {
 /// It is of no use without a [`boot_id`].
 pub fn uptime() -> Option<std::time::Duration> {
     None
+}
+
+pub fn thread_time() -> std::time::Duration {
+    let [mut created, mut ended, mut kernel, mut user] = [FILETIME::default(); 4];
+    // SAFETY: the four outlive the call, and a thread's handle of itself is always valid.
+    unsafe {
+        let thread = GetCurrentThread();
+        GetThreadTimes(thread, &mut created, &mut ended, &mut kernel, &mut user);
+    }
+    let ticks = |it: FILETIME| u64::from(it.dwHighDateTime) << 32 | u64::from(it.dwLowDateTime);
+    std::time::Duration::from_nanos(100 * (ticks(kernel) + ticks(user)))
 }
 
 pub fn open_file_limit() -> Option<u64> {

@@ -14,6 +14,7 @@ use crate::input::changes::{Changes, join_rows};
 use crate::input::overlap::{Extent, separate};
 use crate::input::preview::Preview;
 use crate::input::terms::{Source, Terms};
+use crate::shared::pause::{PATIENCE, PausedMerges};
 use crate::size::Size;
 use crate::sort::run::Run;
 use crate::store::Store;
@@ -22,7 +23,7 @@ use crate::write::head_start::HeadStart;
 use crate::write::merge::Publisher;
 use crate::write::revisits::{apply_live_sets, hide, rows_gone_to, show_again};
 
-/// A merge of this many rows puts compaction off.
+/// A merge of this many rows puts compaction off, and can be paused.
 const BURST_ROWS: usize = 8192;
 
 /// See [`Store::precede_merges`].
@@ -134,6 +135,12 @@ impl Store {
         Ok(())
     }
 
+    /// Has a large merge leave the processor to the caller until the result is dropped. It does so only in its first half minute,
+    /// and not while another change waits for it.
+    pub fn pause_merges(&self) -> PausedMerges<'_> {
+        self.shared.pause.request()
+    }
+
     /// Writes `publication`, in a group commit if it is small and to the side if not. `returned` are as in [`Terms`].
     pub(super) fn merge(&self, publication: Publication, returned: Vec<Dependency>) -> Result<()> {
         let mut incoming = self.take_apart(publication, returned)?;
@@ -176,6 +183,9 @@ impl Store {
         };
 
         publisher.head_start = head_start;
+        if incoming.count >= BURST_ROWS {
+            publisher.patient_until = Some(Instant::now() + PATIENCE);
+        }
         let staged = &mut publisher.staged;
         runs.extend(show_again(shared, staged, &incoming.shown_again)?);
         runs.extend(hide(shared, staged, &incoming.hides)?);

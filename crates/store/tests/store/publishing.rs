@@ -106,6 +106,27 @@ fn commits_of_up_to_20_000_rows_or_16_mb_pass_a_merge_of_the_same_rows() {
 }
 
 #[test]
+fn a_paused_merge_lets_commits_pass_and_goes_on_for_one_that_needs_its_turn() {
+    let (node, peer) = (Node::depot(), Node::depot());
+    let keys = peer.insert(Location::GLOBAL, 10_000);
+    let (publication, hits) = (node.fetch(&peer), node.breakpoint.set(keys[0]));
+    let paused = node.store.pause_merges();
+    std::thread::scope(|threads| {
+        threads.spawn(|| node.store.publish(publication).unwrap());
+        for count in [1, 2000] {
+            node.insert(Location::GLOBAL, count);
+        }
+        assert!(hits.recv_timeout(Duration::from_secs(1)).is_err());
+        threads.spawn(|| node.insert(Location::GLOBAL, 52_000));
+        let goes_on = hits.recv_timeout(Duration::from_secs(20));
+        drop(paused);
+        assert!(goes_on.is_ok());
+    });
+    assert_eq!(node.rows().len(), 10_000 + 2001 + 52_000);
+    node.assert_sound();
+}
+
+#[test]
 fn a_commit_that_drags_20_000_children_passes_a_merge_that_brings_more() {
     let (node, peer, [from, to]) = (Node::depot(), Node::depot(), [ScopeId(1), ScopeId(2)]);
     let parent = peer.insert(Location::of(from), 1)[0];
