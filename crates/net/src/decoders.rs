@@ -5,17 +5,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
-use tokio::sync::{oneshot, watch};
-use tokio::time::timeout;
+use tokio::sync::oneshot;
+
+use crate::spell::Spell;
 
 pub(crate) struct Decoders {
     count: usize,
     state: Mutex<State>,
     /// From when frames begin to queue, until most decoders are idle again.
-    is_crowded: watch::Sender<bool>,
+    pub crowding: Spell,
 }
 
 #[derive(Default)]
@@ -34,7 +35,7 @@ impl Decoders {
         Arc::new(Self {
             count,
             state: Mutex::default(),
-            is_crowded: watch::Sender::new(false),
+            crowding: Spell::default(),
         })
     }
 
@@ -50,29 +51,9 @@ impl Decoders {
             state.arrivals += 1;
             let place = (due, state.arrivals);
             state.waiting.insert(place, sender);
-            self.set_crowded(true);
+            self.crowding.set(true);
         }
         async { receiver.await.expect("the decoders are borrowed") }
-    }
-
-    pub async fn until_crowded(&self) {
-        _ = self.is_crowded.subscribe().wait_for(|it| *it).await;
-    }
-
-    /// Waits until no frame has queued for the whole of a `lull`.
-    pub async fn until_calm_for(&self, lull: Duration) {
-        let mut is_crowded = self.is_crowded.subscribe();
-        loop {
-            _ = is_crowded.wait_for(|it| !it).await;
-            if timeout(lull, is_crowded.changed()).await.is_err() {
-                return;
-            }
-        }
-    }
-
-    fn set_crowded(&self, is_crowded: bool) {
-        self.is_crowded
-            .send_if_modified(|it| std::mem::replace(it, is_crowded) != is_crowded);
     }
 }
 
@@ -91,7 +72,7 @@ impl Drop for Turn {
         }
         state.running -= 1;
         if 2 * state.running < decoders.count {
-            decoders.set_crowded(false);
+            decoders.crowding.set(false);
         }
     }
 }
@@ -100,6 +81,7 @@ impl Drop for Turn {
 mod tests {
     use std::pin::{Pin, pin};
     use std::task::{Context, Poll, Waker};
+    use std::time::Duration;
 
     use super::*;
 
@@ -114,7 +96,7 @@ mod tests {
     async fn a_lull_counts_from_the_last_queue() {
         const LULL: Duration = Duration::from_millis(40);
         let decoders = Decoders::new(1);
-        let mut calm = pin!(decoders.until_calm_for(LULL));
+        let mut calm = pin!(decoders.crowding.until_over_for(LULL));
         assert!(
             calm.as_mut()
                 .poll(&mut Context::from_waker(Waker::noop()))
@@ -133,14 +115,14 @@ mod tests {
         let turn = |seconds| decoders.turn(Instant::now() + Duration::from_secs(seconds));
 
         let first = given(pin!(turn(9000))).unwrap();
-        assert!(!*decoders.is_crowded.borrow());
+        assert!(!decoders.crowding.holds());
         let (mut late, mut early) = (pin!(turn(2000)), pin!(turn(1000)));
         drop(turn(0));
         drop(first);
         assert!(given(late.as_mut()).is_none());
         drop(given(early.as_mut()).unwrap());
-        assert!(*decoders.is_crowded.borrow());
+        assert!(decoders.crowding.holds());
         drop(given(late.as_mut()).unwrap());
-        assert!(!*decoders.is_crowded.borrow());
+        assert!(!decoders.crowding.holds());
     }
 }

@@ -31,6 +31,7 @@ mod precedence;
 mod release;
 mod reserve;
 mod signal;
+mod spell;
 mod strict;
 mod upgrading;
 mod vouching;

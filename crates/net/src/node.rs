@@ -37,7 +37,7 @@ use crate::peer::partners::Candidate;
 use crate::peer::schedule::Schedule;
 use crate::peer::table::Peers;
 use crate::peer::tunnels::Tunnels;
-use crate::precedence::FrameTimes;
+use crate::precedence::Precedence;
 use crate::signal::Signal;
 use crate::{Config, Error, Result, Strict, local};
 
@@ -134,7 +134,7 @@ pub(crate) struct Node {
     /// Turns at encoding and at decoding rows, so that a crowd of tablets does not become a crowd of threads.
     pub encoders: Semaphore,
     pub decoders: Arc<Decoders>,
-    pub frame_times: FrameTimes,
+    pub precedence: Precedence,
     /// Turns at judging callers' hellos.
     pub admissions: Arc<Semaphore>,
     /// Why this node can never join, once that is known.
@@ -249,7 +249,7 @@ impl Node {
             progress: Signal::default(),
             encoders: Semaphore::new(store.options().threads),
             decoders,
-            frame_times: FrameTimes::default(),
+            precedence: Precedence::default(),
             admissions: Arc::new(Semaphore::new(ADMISSIONS_MAX)),
             failed_join: watch::Sender::new(None),
             breakdown: watch::Sender::new(None),

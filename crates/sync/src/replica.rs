@@ -91,6 +91,7 @@ pub struct Replica {
     config: Config,
     is_alone: AtomicBool,
     is_rush: AtomicBool,
+    is_behind: AtomicBool,
     /// How many large frames it is encoding, if it is a tablet.
     encodings: AtomicUsize,
     /// Whether a quarter of a portion was ready, when the transfers were last judged.
@@ -184,6 +185,7 @@ impl Replica {
             rows_encoded: AtomicU64::new(0),
             is_alone: AtomicBool::new(false),
             is_rush: AtomicBool::new(false),
+            is_behind: AtomicBool::new(false),
             encodings: AtomicUsize::new(0),
             has_backlog: AtomicBool::new(false),
             store,
@@ -243,6 +245,15 @@ impl Replica {
         tracing::debug!(is_rush, "the queue for decoding has changed");
     }
 
+    /// Says whether large frames take all of this tablet's processor time. While they do, it begins no large merge.
+    pub fn set_behind(&self, is_behind: bool) {
+        if self.is_behind.swap(is_behind, Ordering::Relaxed) && !is_behind {
+            self.inbox.lock().mark_changed();
+            (self.wake)();
+        }
+        tracing::debug!(is_behind, "the time left for merges has changed");
+    }
+
     /// Runs `encode`, which makes a large frame. A tablet begins no large merge meanwhile.
     pub(crate) fn ahead_of_merges<T>(&self, encode: impl FnOnce() -> T) -> T {
         if self.authority.role(&self.store.node()).is_depot() {
@@ -258,7 +269,9 @@ impl Replica {
     }
 
     fn load(&self) -> Load {
-        if self.encodings.load(Ordering::Relaxed) > 0 {
+        if self.is_behind.load(Ordering::Relaxed) {
+            Load::Behind
+        } else if self.encodings.load(Ordering::Relaxed) > 0 {
             Load::Sending
         } else if self.is_rush.load(Ordering::Relaxed) {
             Load::Rush

@@ -130,6 +130,14 @@ impl DeferredCompaction {
         RunningMerge(&self.burst)
     }
 
+    /// Begins or prolongs a burst, for rows that are yet to be merged.
+    pub(crate) fn expect_merge(&self, engine: &Arc<Engine>, threads: usize) {
+        self.burst.prolong();
+        if self.burst.state.lock().pace == Pace::Usual {
+            self.begin_merge(engine, 0, threads);
+        }
+    }
+
     pub(crate) fn burst(&self) -> Arc<Burst> {
         Arc::clone(&self.burst)
     }

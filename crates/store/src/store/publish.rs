@@ -136,9 +136,11 @@ impl Store {
     }
 
     /// Has a large merge leave the processor to the caller until the result is dropped. It does so only in its first half minute,
-    /// and not while another change waits for it.
+    /// and not while another change waits for it. No compaction begins for a few seconds either.
     pub fn pause_merges(&self) -> PausedMerges<'_> {
-        self.shared.pause.request()
+        let shared = &*self.shared;
+        (shared.deferred_compaction).expect_merge(&shared.engine, shared.options.threads);
+        shared.pause.request()
     }
 
     /// Writes `publication`, in a group commit if it is small and to the side if not. `returned` are as in [`Terms`].

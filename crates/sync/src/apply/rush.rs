@@ -10,6 +10,7 @@
 //! ```
 //!
 //! A tablet's own rows go before all that, since seven mates' links wait for them. It begins no large merge while it encodes any.
+//! Nor does it while decoding takes all of its time (`net/src/precedence.rs`).
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -21,6 +22,8 @@ use crate::staging::transfer::{Transfer, Transfers};
 
 /// However long a rush lasts, a batch waits for the rest of its scope only until so long after it began.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// The same on a tablet that is behind. A crew's weeks take about so long to decode on a quarter of a core.
+const PATIENCE_BEHIND: Duration = Duration::from_secs(60);
 /// About what a good link takes to pass one row on.
 const ROW_TIME: Duration = Duration::from_micros(20);
 
@@ -32,6 +35,8 @@ pub(crate) enum Load {
     Rush,
     /// It is a tablet, and is encoding a large frame.
     Sending,
+    /// It is a tablet, and large frames take all of its time.
+    Behind,
 }
 
 /// The scopes that more is coming for.
@@ -57,13 +62,17 @@ impl Arrivals {
 
     /// Leaves out of `ready` what is to wait for the rest of its scope, or for this node's own rows.
     pub(crate) fn put_off(&self, ready: &mut Vec<&Transfer>) {
-        let mut scopes = match self.load {
+        let all_scopes = || ready.iter().map(|it| main_scope(it)).collect();
+        let (mut scopes, patience) = match self.load {
             Load::Light => return,
-            Load::Rush => self.scopes.clone(),
-            Load::Sending => ready.iter().map(|it| main_scope(it)).collect(),
+            Load::Rush => (self.scopes.clone(), PATIENCE),
+            Load::Sending => (all_scopes(), PATIENCE),
+            // Whatever overtakes a backlog is urgent.
+            Load::Behind if ready.iter().any(|it| it.manifest.overtakes) => return,
+            Load::Behind => (all_scopes(), PATIENCE_BEHIND),
         };
         for transfer in ready.iter() {
-            if self.now > transfer.timing.began + PATIENCE {
+            if self.now > transfer.timing.began + patience {
                 scopes.remove(&main_scope(transfer));
             }
         }

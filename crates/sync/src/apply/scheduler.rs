@@ -7,6 +7,9 @@
 //! and the scopes take turns. A scope's turn takes all of its transfers that fit, since a crew's tablets write many of the same
 //! rows, and each merge leaves files that the next has to look through. `apply/rush.rs` has them wait for that.
 //!
+//! A tablet takes its portions in the order of arrival. Nearly all its batches follow one another on one connection, so a single one
+//! of another scope would keep all later ones for a further merge.
+//!
 //! A node has no cut inside a merge, so it can pass on no smaller step than it has merged. While only
 //! one peer's steps wait, a depot therefore takes only a chunk's worth of a scope at a time.
 
@@ -101,7 +104,9 @@ impl Scheduler {
         let steps = waiting.iter().filter(|it| it.manifest.is_step());
         let is_calm = BTreeSet::from_iter(steps.map(|it| it.peer)).len() == 1
             && total_size(&waiting) <= config.portion_rows();
-        let portion = if is_depot && is_calm {
+        let portion = if !is_depot {
+            earliest(&waiting, config.portion_rows() * PORTIONS_FOR_ONE_SCOPE)
+        } else if is_calm {
             self.served.clear();
             without_later_steps(&waiting, config.chunk_positions)
         } else {
@@ -169,6 +174,17 @@ fn those_that_fit<'a>(transfers: &[&'a Transfer], mut room: u64) -> Vec<&'a Tran
         }
     }
     fitting
+}
+
+/// The first of `transfers`, up to the one with which they come to `rows`.
+fn earliest<'a>(transfers: &[&'a Transfer], rows: u64) -> Vec<&'a Transfer> {
+    let mut taken = 0u64;
+    let has_room = |transfer: &&Transfer| {
+        let before = taken;
+        taken = taken.saturating_add(transfer.size());
+        before < rows
+    };
+    transfers.iter().copied().take_while(has_room).collect()
 }
 
 /// `transfers` with only about `rows` rows of each scope's steps.

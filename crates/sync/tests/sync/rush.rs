@@ -1,8 +1,9 @@
-//! A depot that is short of cores decodes first, and merges a crew's backlogs together.
+//! A depot that is short of cores decodes first, and merges a crew's backlogs together. So does a tablet.
 
 use std::time::Duration;
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, Tuning};
+use crate::link::Step;
 use crate::steps::{QUICK, ROWS, after_work, carry_one_frame};
 
 const DEPOT: usize = 0;
@@ -76,4 +77,46 @@ fn a_mates_commit_and_another_scopes_backlog_do_not_wait() {
         fleet.settle();
         assert_eq!(fleet.rows(DEPOT), 1 + rows as u64);
     }
+}
+
+#[test]
+fn a_tablet_that_is_behind_merges_once_it_has_caught_up_or_after_a_minute() {
+    for has_caught_up in [true, false] {
+        let (mut fleet, _) = after_work(&["all", "a"], DEPOT, COMMITS);
+        fleet.nodes[&AUTHOR].replica.set_behind(true);
+        let link = fleet.connect(AUTHOR, DEPOT);
+        while fleet.status(link, 0).rows_received < 10 * ROWS {
+            assert!(carry_one_frame(&mut fleet, QUICK));
+        }
+        fleet.pass(Duration::from_secs(30));
+        carry_one_frame(&mut fleet, QUICK);
+        assert_eq!(fleet.rows(AUTHOR), 1);
+        if has_caught_up {
+            fleet.nodes[&AUTHOR].replica.set_behind(false);
+        } else {
+            fleet.pass(Duration::from_secs(31));
+            carry_one_frame(&mut fleet, QUICK);
+        }
+        while fleet.publish() {}
+        assert!(fleet.rows(AUTHOR) > 1);
+    }
+}
+
+#[test]
+fn a_tablet_merges_all_that_waits_together_though_one_batch_is_of_another_scope() {
+    // A portion is 512 rows here.
+    let tuning = Tuning {
+        chunk_positions: 16,
+        small_rows: 16,
+        ..Tuning::REAL
+    };
+    let mut fleet = Fleet::new(tuning, &["all", "ab"]);
+    let (link, now) = (fleet.connect(AUTHOR, DEPOT), fleet.now);
+    fleet.settle();
+    for (scope, rows) in [("a", 600), ("b", 30), ("a", 100)] {
+        fleet.insert(DEPOT, scope, rows);
+        while fleet.link(link).exhaust(&Step::SYNC, now).unwrap() {}
+    }
+    fleet.publish();
+    assert_eq!(fleet.rows(AUTHOR), 730);
 }
