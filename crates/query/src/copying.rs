@@ -29,6 +29,8 @@ struct Origins<'a> {
     excluded: BTreeSet<Slot>,
     /// For each slot of a RETURNING list, the slots of the written row that it reads.
     returned: BTreeMap<Slot, Vec<Slot>>,
+    /// Whether a trace goes on from a generated column to its inputs in the same row.
+    follows_generated: bool,
 }
 
 impl<'a> Origins<'a> {
@@ -104,7 +106,22 @@ impl<'a> Origins<'a> {
                     }
                 }
             }
-            _ => {}
+            // These compute no value. A step that does, and is not traced, would let a total pass for a constant.
+            Step::Unit
+            | Step::Scan(_)
+            | Step::Fetch(_)
+            | Step::Gather(_)
+            | Step::Virtual(_)
+            | Step::Filter(_)
+            | Step::Gate(_)
+            | Step::Restart(_)
+            | Step::Join(_)
+            | Step::Sort(_)
+            | Step::Distinct { .. }
+            | Step::Limit(_)
+            | Step::Append
+            | Step::Compare { .. }
+            | Step::Lock(_) => {}
         });
         Self {
             plan,
@@ -113,7 +130,27 @@ impl<'a> Origins<'a> {
             dead_ends,
             excluded,
             returned,
+            follows_generated: false,
         }
+    }
+
+    /// Lets traces go on from a subquery to the values that its outer query gives it.
+    fn add_outer_values(&mut self) {
+        for (slot, argument) in outer_values(self.plan) {
+            self.formulas.entry(slot).or_default().push(argument);
+        }
+    }
+
+    /// If `slot` has a generated column, the slots that it is computed from.
+    fn inputs_of(&self, slot: Slot) -> Vec<Slot> {
+        let inputs = self.plan.slots[slot]
+            .source
+            .as_ref()
+            .and_then(|(table, at)| {
+                let positions = table.columns.get(*at)?.generated.as_ref()?.bound.columns();
+                Some(Vec::from_iter(positions.iter().map(|it| slot - at + it)))
+            });
+        inputs.unwrap_or_default()
     }
 
     /// Lets traces go on from what `write` returns to the values that it has written.
@@ -171,7 +208,13 @@ impl<'a> Origins<'a> {
             let Some(slot) = slots.pop() else {
                 return (found, traced);
             };
-            if !traced.insert(slot) || self.dead_ends.contains(&slot) {
+            if !traced.insert(slot) {
+                continue;
+            }
+            if self.follows_generated {
+                slots.extend(self.inputs_of(slot));
+            }
+            if self.dead_ends.contains(&slot) {
                 continue;
             }
             values.extend(self.formulas.get(&slot).into_iter().flatten());
@@ -215,6 +258,9 @@ fn outer_values(plan: &Plan) -> Vec<(Slot, &Expr)> {
 
 /// Whether `value` is computed from the column at `position` of the `own` row under another name, as `old.qty - 5` is. A
 /// mere copy is not, and nor is a total over rows. `None` if that name may or may not stand for this row.
+///
+/// Only a way whose every step is understood can give an answer. At any other step the trace goes on with nothing left out but
+/// aggregates, and if it comes to that column there is no telling.
 pub(crate) fn is_computed_from(
     plan: &Plan,
     value: &Expr,
@@ -223,6 +269,7 @@ pub(crate) fn is_computed_from(
     context: &dyn Context,
 ) -> Option<bool> {
     let (mut origins, mut windows) = (Origins::new(plan), BTreeSet::new());
+    origins.add_outer_values();
     plan.walk(&mut |node| match &node.step {
         Step::Aggregate(groups) => origins
             .dead_ends
@@ -237,15 +284,22 @@ pub(crate) fn is_computed_from(
         is_computed |= matches!(part.kind, ExprKind::Call { .. });
         is_part_of_row |= matches!(&part.kind, ExprKind::Field { record, .. } if !matches!(record.kind, ExprKind::Parameter(_)));
     });
+
+    // A window can have the row itself in it, whatever the conditions say. A generated column may choose as well as compute.
+    origins.dead_ends.retain(|it| !windows.contains(it));
+    origins.follows_generated = true;
+    let is_generated = |slot: &Slot| !origins.inputs_of(*slot).is_empty();
+    let unclear = (slots.iter()).filter(|it| windows.contains(it) || is_generated(it));
+    let unclear = Vec::from_iter(unclear.map(|it| Expr::column(*it, plan.slots[*it].ty.clone())));
+    let wider: &Origins = &origins;
+    let (_, beyond) = wider.trace(&unclear, |part| {
+        is_computed |= matches!(part.kind, ExprKind::Call { .. });
+    });
     let is_alias = |slot: &Slot| {
         origins.is_column(*slot, &own.table, position) && !origins.dead_ends.contains(slot)
     };
-    // A window can have the row itself in it, whatever the conditions say.
-    let arguments = (windows.intersection(&slots)).filter_map(|it| origins.formulas.get(it));
-    let (_, in_windows) = origins.trace(arguments.flatten().copied(), |part| {
-        is_computed |= matches!(part.kind, ExprKind::Call { .. });
-    });
-    if is_computed && in_windows.iter().any(is_alias) {
+    let has_total = beyond.contains(&(own.first + position)) || beyond.iter().any(is_alias);
+    if has_total && (is_computed || beyond.iter().any(is_generated)) {
         return None;
     }
     let mut aliases = slots.clone();

@@ -14,7 +14,8 @@ use std::mem::{replace, take};
 use std::rc::Rc;
 
 use siding_query::{Operand, Prepared, Recipe, SumInRow};
-use siding_tables::catalog::MergePolicy;
+
+use siding_tables::catalog::{MergePolicy, Timing, Trigger};
 use siding_tables::{Catalog, Oid};
 
 use self::own_total::{OwnTotal, RETURNED, Source};
@@ -55,6 +56,8 @@ struct Statement {
     results: BTreeMap<Oid, Columns>,
     /// What the triggers that it has fired for other rows than updated ones have returned.
     from_triggers: Columns,
+    /// For each relation, what its triggers have left in the rows that they pass on to the next.
+    left_in_new: BTreeMap<Oid, Variables>,
     /// Set for an EXECUTE: its text, and what it has after USING.
     dynamic: Option<(Columns, Variables)>,
 }
@@ -273,16 +276,16 @@ impl Totals {
         variables
     }
 
-    /// Runs the `function` of a trigger, with these [rows](Self::trigger_rows). Also tells, for each of `sums`, whether the row that it returns adds to that.
+    /// Runs the `function` of a `trigger`, with these [rows](Self::trigger_rows). Also tells, for each of `sums`, whether the row that it returns adds to that.
     pub fn in_trigger<T>(
         &self,
-        (function, variables): (Oid, Variables),
+        (trigger, function, variables): (&Trigger, Oid, Variables),
         transition_tables: [Oid; 2],
         sums: &[SumInRow],
         run: impl FnOnce() -> T,
     ) -> (T, Vec<Option<bool>>) {
         let totals = Vec::from_iter(sums.iter().map(|it| OwnTotal::new(it, &variables)));
-        let mut returned = Columns::new();
+        let (mut returned, mut left) = (Columns::new(), Variables::default());
         let outcome = self.in_call(function, variables.clone(), || {
             self.0.borrow_mut().own_totals = totals;
             self.0.borrow_mut().trigger_rows = variables;
@@ -290,11 +293,18 @@ impl Totals {
             let outcome = run();
             let call = &mut *self.0.borrow_mut();
             returned.clone_from(&call.returned);
+            let added = call.variables.0.difference(&call.trigger_rows.0);
+            left.0.extend(added.filter(|(slot, ..)| *slot == 0));
             let totals = take(&mut call.own_totals);
             (outcome, totals.iter().map(OwnTotal::adds).collect())
         });
+        let statement = &mut self.0.borrow_mut().statement;
         if sums.is_empty() {
-            self.0.borrow_mut().statement.from_triggers.extend(returned);
+            statement.from_triggers.extend(returned);
+        }
+        if trigger.timing == Timing::Before && !left.0.is_empty() {
+            let known = statement.left_in_new.entry(trigger.table).or_default();
+            known.0.extend(left.0);
         }
         outcome
     }
@@ -320,13 +330,19 @@ impl Totals {
             }
         }
         // No plan shows the rows that a referential action writes, and those have their totals too.
-        let columns = catalog.table(relation).filter(|_| !is_planned);
-        for (field, column) in columns.iter().flat_map(|it| &it.columns).enumerate() {
-            if column.merge == Some(MergePolicy::SumOrSet) {
-                variables
-                    .0
-                    .extend([0, 1].map(|slot| (slot, Some(field), column.oid)));
+        let table = catalog.table(relation).filter(|_| !is_planned);
+        let columns = table.map_or(&[][..], |it| &it.columns);
+        for (field, column) in columns.iter().enumerate() {
+            let inputs = column.generated.iter().flat_map(|it| it.bound.columns());
+            for source in inputs.map(|it| &columns[it]).chain([column]) {
+                if source.merge == Some(MergePolicy::SumOrSet) {
+                    let rows = [0, 1].map(|slot| (slot, Some(field), source.oid));
+                    variables.0.extend(rows);
+                }
             }
+        }
+        if let Some(left) = call.statement.left_in_new.get(&relation) {
+            variables.0.extend(&left.0);
         }
         variables
     }

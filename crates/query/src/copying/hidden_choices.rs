@@ -29,9 +29,7 @@ pub(crate) fn has_hidden_choice(
     position: usize,
 ) -> bool {
     let mut origins = Origins::new(plan);
-    for (slot, argument) in super::outer_values(plan) {
-        origins.formulas.entry(slot).or_default().push(argument);
-    }
+    origins.add_outer_values();
     let sums = (0..plan.slots.len()).filter(|slot| origins.is_column(*slot, &own.table, position));
     let known = sums
         .chain([own.first + position])

@@ -34,8 +34,6 @@ pub(crate) fn operand_of(value: &Expr) -> Option<Operand> {
 pub struct Recipe {
     /// The `sum_or_set` columns.
     pub totals: BTreeSet<Oid>,
-    /// Those of them that come through a generated column.
-    generated_from: BTreeSet<Oid>,
     pub parameters: BTreeSet<Operand>,
     /// Those that are inside a `CASE` or a `coalesce`, and so may not be read at all.
     pub in_choices: BTreeSet<Operand>,
@@ -86,21 +84,29 @@ impl TotalFlows {
                 writes.push(write);
             }
         });
-        let mut tracer = Tracer {
-            bound,
-            origins: Origins::new(plan),
-            virtual_columns,
+        // A written row's slots stand for its new values too, which RETURNING gives to all but its own write.
+        let tracer_for = |own: Option<&Write>| {
+            let mut origins = Origins::new(plan);
+            origins.dead_ends.clear();
+            origins.follows_generated = true;
+            for write in writes
+                .iter()
+                .filter(|it| own.is_none_or(|own| own.first != it.first))
+            {
+                origins.look_through(write);
+            }
+            Tracer {
+                bound,
+                origins,
+                virtual_columns: &virtual_columns,
+            }
         };
-        tracer.origins.dead_ends.clear();
 
         let mut flows = Self::default();
         for write in &writes {
-            flows.add_write(&tracer, write);
+            flows.add_write(&tracer_for(Some(write)), write);
         }
-        // From here on a written row's slots stand for its new values too, which RETURNING gives.
-        for write in writes {
-            tracer.origins.look_through(write);
-        }
+        let tracer = tracer_for(None);
         flows.outputs = Vec::from_iter(plan.outputs.iter().map(|it| tracer.recipe([it])));
         for (recipe, output) in flows.outputs.iter_mut().zip(&plan.outputs) {
             if let ExprKind::Parameter(index) = output.kind {
@@ -127,7 +133,7 @@ impl TotalFlows {
                     let column = &table.columns[*position];
                     if is_total(column) {
                         let mut recipe = tracer.recipe([value]);
-                        recipe.totals.clone_from(&recipe.generated_from);
+                        recipe.totals.clear();
                         self.assignments.push((column.oid, recipe));
                     }
                 }
@@ -137,19 +143,26 @@ impl TotalFlows {
         if tracer.bound.catalog.triggers(relation).is_empty() {
             return;
         }
-        let (mut new, mut old) = (Vec::new(), Vec::new());
-        for (position, slot) in (write.first..write.row_id()).enumerate() {
-            let before = tracer.column(slot);
-            let after = write.all_clauses().filter_map(|it| match &it.action {
+        let before = Vec::from_iter((write.first..write.row_id()).map(|it| tracer.column(it)));
+        let before = &before;
+        let after = |position: usize| {
+            write.all_clauses().filter_map(move |it| match &it.action {
                 Action::Insert(values) => Some(&values[position]),
                 Action::Update { columns, .. } => {
                     let assigned = columns.iter().find(|(it, _)| *it == position);
-                    Some(assigned.map_or(&before, |(_, value)| value))
+                    Some(assigned.map_or(&before[position], |(_, value)| value))
                 }
-                Action::Nothing | Action::Delete => None,
-            });
-            new.push(tracer.recipe(after));
-            old.push(tracer.recipe([&before]));
+                // It may set off an action that updates other rows of its table.
+                Action::Delete => Some(&before[position]),
+                Action::Nothing => None,
+            })
+        };
+        let (mut new, mut old) = (Vec::new(), Vec::new());
+        for (position, value) in before.iter().enumerate() {
+            let inputs = tracer.origins.inputs_of(write.first + position);
+            let inputs = inputs.into_iter().map(|it| it - write.first);
+            new.push(tracer.recipe(inputs.chain([position]).flat_map(after)));
+            old.push(tracer.recipe([value]));
         }
         let rows = [new, old];
         self.trigger_rows.push(TriggerRows { relation, rows });
@@ -164,7 +177,7 @@ struct Tracer<'a> {
     bound: &'a Bound,
     origins: Origins<'a>,
     /// What each slot that a virtual relation fills is, as in [`Recipe::virtual_columns`].
-    virtual_columns: BTreeMap<Slot, (Oid, usize)>,
+    virtual_columns: &'a BTreeMap<Slot, (Oid, usize)>,
 }
 
 impl<'a> Tracer<'a> {
@@ -207,11 +220,7 @@ impl<'a> Tracer<'a> {
                 continue;
             };
             recipe.totals.extend(is_total(column).then_some(column.oid));
-            let inputs = column.generated.iter().flat_map(|it| it.bound.columns());
-            let totals = inputs.map(|it| &columns[it]).filter(|it| is_total(it));
-            recipe.generated_from.extend(totals.map(|it| it.oid));
         }
-        recipe.totals.extend(&recipe.generated_from);
         let of_slot = |slot| self.virtual_columns.get(slot).copied();
         recipe.virtual_columns = slots.iter().filter_map(of_slot).collect();
         recipe

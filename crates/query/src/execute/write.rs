@@ -399,7 +399,11 @@ impl<'p> WriteRows<'p> {
         check_new_row(self.write, (Event::Insert, &self.row), run, frame)?;
         if let Some((excluded, proposed)) = proposed {
             let is_changed = |at: &usize| !proposed[*at].is_identical(&self.row[*at]);
-            let changed = (0..proposed.len()).filter(is_changed);
+            let is_affected = |at: &usize| match &table.columns[*at].generated {
+                Some(generated) => generated.bound.columns().iter().any(is_changed),
+                None => is_changed(at),
+            };
+            let changed = (0..proposed.len()).filter(is_affected);
             self.triggered = changed.map(|at| excluded + at).collect();
         }
         loop {

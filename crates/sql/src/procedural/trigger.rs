@@ -380,8 +380,12 @@ impl Runner {
         let totals = &self.session.totals;
         let given = traced_rows[0].clone();
         let run = || {
-            let (result, verdicts) =
-                totals.in_trigger((function.oid, in_rows), TRANSITION_TABLES, sums, run);
+            let (result, verdicts) = totals.in_trigger(
+                (trigger, function.oid, in_rows),
+                TRANSITION_TABLES,
+                sums,
+                run,
+            );
             note_verdicts(sums, verdicts, [&given, result.as_ref().unwrap_or(&given)]);
             result
         };
