@@ -43,6 +43,19 @@ def export_by_an_ordinary_login_follows_while_its_rights_stay(f):
     export_across(f, [], [])
 
 
+@case("held", "PLUG-3")
+def export_by_a_login_without_row_security_fails_if_a_policy_binds_it(f):
+    with postgres() as (url, warehouse):
+        depot = f.add("depot")
+        depot.run([*JOBS, "INSERT INTO jobs VALUES (1, 1), (2, 2)", *users("copier"), "GRANT SELECT ON jobs TO copier", "ALTER ROLE copier SET row_security = off"])
+        export = [f.opts.bin, "export", "--from", url_for(depot, "copier"), "--to", url]
+        f.require(subprocess.run([*export, "--once"], capture_output=True, timeout=60).returncode == 0, "set-up: the first export has failed")
+        depot.run(["ALTER TABLE jobs ENABLE ROW LEVEL SECURITY", "CREATE POLICY first ON jobs USING (region = 1)"])
+        ended = subprocess.run(export, capture_output=True, text=True, timeout=60)
+        f.expect(ended.returncode == 1 and "row-level security" in ended.stderr, f"fails: status {ended.returncode}, after {ended.stderr!r}")
+        f.expect((got := warehouse.execute("SELECT count(*) FROM jobs").fetchone()) == (2,), f"keeps: PostgreSQL has {got} rows")
+
+
 def export_to_an_old_warehouse(f, note):
     depot = f.add("depot")
     depot.run(["CREATE TABLE notes (id int PRIMARY KEY, note text)", f"INSERT INTO notes VALUES (1, 'sound'), (2, '{note}')"])
