@@ -6,6 +6,6 @@ Found by a model-run review of the code, while its neighbours were fixed.
 
 **Cause.** A rule with no foreign key can be stated only for one column.
 
-**Open.** Adding the key under its old name ends the wait.
+**Fix.** The parent's name in a label can have several columns, and then has the child's too: `public.defects (id, region) FROM (defect, region)`. No stored type changes. 0.7.0 takes it for a parent that is yet to come, and keeps the table on the depots as before.
 
-**Tests.** `restored_children_keep_their_scopes_after_their_key_of_two_columns_was_dropped_for_good`.
+**Tests.** `--case BOUND-9`.

@@ -89,10 +89,8 @@ def children_keep_their_scopes_through_a_mode_and_a_dump_after_their_key_was_dro
     expect_same_tablets(f, depot, tablet, "SELECT id FROM photos")
 
 
-@expected_failure
 @case("wrong", "BOUND-9")
 def restored_children_keep_their_scopes_after_their_key_of_two_columns_was_dropped_for_good(f):
-    """A label can state a rule with no foreign key only for one column, so the table waits on the depots."""
     depot, tablet = f.pair(*DEFECTS, "ALTER TABLE defects ADD UNIQUE (id, region)",
                            "CREATE TABLE photos (id int, defect int, region int, CONSTRAINT to_defects FOREIGN KEY (defect, region) REFERENCES defects (id, region))",
                            "SELECT siding.set_scope_parent('photos', 'defect')", "INSERT INTO photos VALUES (1, 1, 3), (2, 2, 4)",
@@ -188,3 +186,17 @@ def dump_that_begins_during_a_migration_has_the_views_and_the_rights_of_one_mome
     text = dump.communicate(timeout=60)[0]
     parts = ["0 AS sum" in text, "TO ann" in text, "public.steps" in text]
     f.expect(dump.returncode or len(set(parts)) == 1, f"snapshot: of the view, the grant and the table, the dump has {parts}")
+
+
+@case("wrong", "BOUND-9")
+def rule_of_a_dropped_key_of_two_columns_outlasts_two_restores_and_places_new_rows(f):
+    """Its columns have awkward names, and another order than the parent's index."""
+    depot, first, second = f.add("depot"), f.add("first"), f.add("second")
+    depot.run([*DEFECTS, "ALTER TABLE defects ADD UNIQUE (region, id)",
+               'CREATE TABLE photos (id int, "a" int, "a, ""b"")" int, CONSTRAINT to_defects FOREIGN KEY ("a, ""b"")", a) REFERENCES defects (id, region))',
+               "SELECT siding.set_scope_parent('photos', 'a')", "INSERT INTO photos VALUES (1, 3, 1), (2, 4, 2)", "ALTER TABLE photos DROP CONSTRAINT to_defects"])
+    f.expect(not (errors := load(first, dump_of(depot)) + load(second, dump_of(first))), f"restores: {errors}")
+    tablet = f.add("tablet", [second], (3,))
+    second.run(["INSERT INTO photos VALUES (3, 3, 1), (4, 4, 2)"])
+    f.sync(tablet)
+    f.expect((got := tablet.rows("SELECT id FROM photos ORDER BY id")) == [(1,), (3,)], f"scopes: the tablet has {got}")

@@ -12,7 +12,7 @@
 //! ```
 //!
 //! The named arguments of a scope call come last, each as its name and its value. A parent that is not found by its primary key has
-//! its column after its name, as in `public.defects (id)`.
+//! its column after its name, as in `public.defects (id)`. With several, the child's follow: `public.defects (id, region) FROM (defect, region)`.
 //!
 //! A view has a label only if it stands for an imported partition.
 

@@ -1,5 +1,6 @@
 //! `siding.set_scope_column`, `siding.set_scope_parent` and `siding.unset_scope`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use siding_syntax::ast::ReferentialAction;
@@ -66,7 +67,7 @@ impl Named {
         let of_parent = |named: Option<(&KeylessRule, &NamedParent)>| {
             let mut arguments = Self::default();
             if let Some((rule, parent)) = named {
-                let present = present_name(catalog, parent);
+                let present = present_name(catalog, table, parent);
                 arguments.add("parent", present.as_ref().unwrap_or(&parent.name));
                 if let Some(position) = rule.type_column.and_then(|it| table.position_of(it)) {
                     arguments.add("type_column", &table.columns[position].name);
@@ -122,12 +123,13 @@ impl Named {
         let present = present.filter(|it| (it.column, it.type_column) == (column, type_column));
         let mut parents = present.map(|it| it.parents).unwrap_or_default();
         let (catalog, type_value) = (runner.catalog(), self.get("type_value").unwrap_or_default());
-        let is_named = |it: &NamedParent| present_name(&catalog, it).is_some_and(|it| it == name);
+        let is_named =
+            |it: &NamedParent| present_name(&catalog, table, it).is_some_and(|it| it == name);
         parents.retain(|it| it.type_value != type_value || is_named(it));
         if parents.iter().all(|it| it.type_value != type_value) {
             let mut tables = catalog.tables();
-            let found = tables.find_map(|it| Some((it, key_named(&catalog, it, name)?)));
-            let key = found.map(|(parent, key)| runner.key_to(table, position, parent, key));
+            let found = tables.find_map(|it| key_named(&catalog, (table, position), it, name));
+            let key = found.map(|key| runner.add_scope_key(table, key));
             parents.push(NamedParent {
                 type_value: type_value.to_owned(),
                 name: name.to_owned(),
@@ -175,10 +177,10 @@ impl Runner {
             };
             for named in &mut rule.parents {
                 if catalog.named_parent(named).is_none()
-                    && let Some(key) = key_named(&catalog, &parent, &named.name)
                     && let Some(position) = child.position_of(rule.column)
+                    && let Some(key) = key_named(&catalog, (child, position), &parent, &named.name)
                 {
-                    named.key = Some(self.key_to(child, position, &parent, key)?);
+                    named.key = Some(self.add_scope_key(child, key)?);
                 }
             }
             if options != child.scope_options {
@@ -189,34 +191,21 @@ impl Runner {
         Ok(())
     }
 
-    /// Leads a column to that of `parent` which has this unique index.
-    fn key_to(
-        &self,
-        table: &Table,
-        position: usize,
-        parent: &Table,
-        (parent_index, referenced): (Oid, usize),
-    ) -> Result<Oid> {
-        let (child, key) = (&table.columns[position], &parent.columns[referenced]);
-        let (from, to) = (child.data_type.base(), key.data_type.base());
-        if !can_coerce(from, to, Coercion::Explicit) {
-            bail!(
-                DATATYPE_MISMATCH,
-                "columns \"{}\" and \"{}\" are of incompatible types: {from} and {to}",
-                child.name,
-                key.name
-            );
+    /// Gives `table` a key that only decides scopes.
+    fn add_scope_key(&self, table: &Table, key: ForeignKey) -> Result<Oid> {
+        let parent = self.table(key.parent)?;
+        for (child, referenced) in key.columns.iter().zip(&key.parent_columns) {
+            let (child, referenced) = (&table.columns[*child], &parent.columns[*referenced]);
+            let (from, to) = (child.data_type.base(), referenced.data_type.base());
+            if !can_coerce(from, to, Coercion::Explicit) {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "columns \"{}\" and \"{}\" are of incompatible types: {from} and {to}",
+                    child.name,
+                    referenced.name
+                );
+            }
         }
-        let key = ForeignKey {
-            columns: vec![position],
-            parent: parent.oid,
-            parent_columns: vec![referenced],
-            parent_index,
-            match_full: false,
-            on_update: ReferentialAction::NoAction,
-            on_delete: ReferentialAction::NoAction,
-            on_delete_columns: Vec::new(),
-        };
         self.transaction.add_nameless_key(table.oid, key)
     }
 }
@@ -229,41 +218,83 @@ fn single_key(table: &Table) -> Option<(Oid, usize)> {
     Some((index.oid, index.keys[0].position()?))
 }
 
-/// As in REFERENCES, the column is left out if it is the primary key.
-fn name_of_key(catalog: &Catalog, parent: &Table, column: usize) -> String {
-    let table = qualified_name(catalog, parent);
-    match single_key(parent) {
-        Some((_, primary)) if primary == column => table,
-        _ => format!(
-            "{table} ({})",
-            quote_identifier(&parent.columns[column].name)
-        ),
+/// What stands between the parent's columns and the child's, in the name of a key that has several.
+const FROM: &str = " FROM";
+
+/// The name of a rule's parent, unless it is yet to come or has been dropped. As in REFERENCES, its column is left out if that is the
+/// primary key.
+fn present_name(catalog: &Catalog, child: &Table, parent: &NamedParent) -> Option<String> {
+    let (table, [own, referenced]) = (catalog.named_parent(parent)?, catalog.columns_to(parent)?);
+    let in_brackets = |table: &Table, positions: &[usize]| {
+        let names = positions
+            .iter()
+            .map(|it| quote_identifier(&table.columns[*it].name));
+        format!(" ({})", Vec::from_iter(names).join(", "))
+    };
+    let mut name = qualified_name(catalog, table);
+    if single_key(table).is_none_or(|(_, primary)| referenced != [primary]) {
+        name += &in_brackets(table, &referenced);
+    }
+    if own.len() > 1 {
+        name += FROM;
+        name += &in_brackets(child, &own);
+    }
+    Some(name)
+}
+
+/// The columns of `table` that `text` starts with in brackets, and the rest of it.
+fn columns_in<'t>(table: &Table, text: &'t str) -> Option<(Vec<usize>, &'t str)> {
+    let (mut positions, mut rest) = (Vec::new(), text.strip_prefix(" (")?);
+    loop {
+        let mut columns = table.columns.iter().enumerate();
+        let (position, after) = columns.find_map(|(position, column)| {
+            let after = rest.strip_prefix(&*quote_identifier(&column.name))?;
+            after.starts_with([',', ')']).then_some((position, after))
+        })?;
+        positions.push(position);
+        match after.strip_prefix(", ") {
+            Some(next) => rest = next,
+            None => return Some((positions, after.strip_prefix(')')?)),
+        }
     }
 }
 
-/// That name for a rule's parent, unless it is yet to come or has been dropped.
-fn present_name(catalog: &Catalog, parent: &NamedParent) -> Option<String> {
-    let (table, column) = (
-        catalog.named_parent(parent)?,
-        catalog.referenced_column(parent)?,
-    );
-    Some(name_of_key(catalog, table, column))
-}
-
-/// The index and the column that such a name means, if it is of `parent`, and that has the index.
-fn key_named(catalog: &Catalog, parent: &Table, name: &str) -> Option<(Oid, usize)> {
+/// The key that such a name means for a rule on the child's column at `position`, if it is of `parent`, and that has the index.
+fn key_named(
+    catalog: &Catalog,
+    (child, position): (&Table, usize),
+    parent: &Table,
+    name: &str,
+) -> Option<ForeignKey> {
     let brackets = name.strip_prefix(&qualified_name(catalog, parent))?;
-    if brackets.is_empty() {
-        return single_key(parent);
-    }
-    let mut indexes = parent.indexes.iter();
-    indexes.find_map(|index| {
-        let [key] = &index.keys[..] else { return None };
-        let column = key
-            .position()
-            .filter(|_| index.unique && index.predicate.is_none())?;
-        let wanted = format!(" ({})", quote_identifier(&parent.columns[column].name));
-        (brackets == wanted && !parent.is_temporary()).then_some((index.oid, column))
+    let (parent_index, parent_columns, rest) = if brackets.is_empty() {
+        single_key(parent).map(|(index, column)| (index, vec![column], ""))?
+    } else {
+        let (wanted, rest) = columns_in(parent, brackets).filter(|_| !parent.is_temporary())?;
+        let index = parent.indexes.iter().find(|index| {
+            let has = |column: &usize| index.keys.iter().any(|it| it.position() == Some(*column));
+            let is_whole = index.unique && index.predicate.is_none();
+            is_whole && index.keys.len() == wanted.len() && wanted.iter().all(has)
+        })?;
+        (index.oid, wanted, rest)
+    };
+    let (columns, rest) = match rest.strip_prefix(FROM) {
+        Some(own) => columns_in(child, own)?,
+        None => (vec![position], rest),
+    };
+    let is_sound = rest.is_empty()
+        && columns.contains(&position)
+        && BTreeSet::from_iter(&parent_columns).len() == parent_columns.len()
+        && columns.len() == parent_columns.len();
+    is_sound.then(|| ForeignKey {
+        columns,
+        parent: parent.oid,
+        parent_columns,
+        parent_index,
+        match_full: false,
+        on_update: ReferentialAction::NoAction,
+        on_delete: ReferentialAction::NoAction,
+        on_delete_columns: Vec::new(),
     })
 }
 

@@ -77,7 +77,7 @@ impl<'de> Deserialize<'de> for ScopeOptions {
 /// A rule that follows parents with no foreign key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeylessRule {
-    /// It has the parent's primary key.
+    /// It has the parent's key, or a part of that.
     pub column: Oid,
     /// It says which of several `parents` a row follows.
     pub type_column: Option<Oid>,
@@ -88,8 +88,8 @@ pub struct KeylessRule {
 pub struct NamedParent {
     /// What the type column has for this table, as text.
     pub type_value: String,
-    /// The table's qualified name at the call, with a column in brackets unless that was its primary key. It counts only while
-    /// `key` leads nowhere.
+    /// The table's qualified name at the call, with a column in brackets unless that was its primary key. A key of several columns
+    /// has the child's too, as in `public.defects (id, region) FROM (defect, region)`. It counts only while `key` leads nowhere.
     pub name: String,
     /// A foreign key with no name, which was dropped as it was made. A dump has the rule before there can be one.
     pub key: Option<Oid>,
@@ -280,7 +280,7 @@ impl Catalog {
         };
         if let Some(standing) = table.standing_for(&key) {
             scope.key = Some(standing.name.clone());
-        } else if key.foreign_key()?.columns.len() == 1 {
+        } else {
             scope.key = Some(String::new());
             let parent = NamedParent {
                 type_value: String::new(),
@@ -297,13 +297,22 @@ impl Catalog {
         Some((scope, None))
     }
 
-    /// The column of its table that a parent is found by. `None` while the table is yet to come, and once either is dropped.
-    pub fn referenced_column(&self, parent: &NamedParent) -> Option<usize> {
+    /// The positions of the child's columns that lead to a parent, and of those that the parent is found by. `None` while its table is
+    /// yet to come, and once any of them is dropped.
+    pub fn columns_to(&self, parent: &NamedParent) -> Option<[Vec<usize>; 2]> {
         let Definition::Constraint(constraint) = self.objects.any(parent.key?)? else {
             return None;
         };
-        let column = *constraint.foreign_key()?.parent_columns.first()?;
-        self.named_parent(parent)?.position_of(column as Oid)
+        let key = constraint.foreign_key()?;
+        let positions = |table: &Table, oids: &[usize]| -> Option<Vec<usize>> {
+            oids.iter()
+                .map(|it| table.position_of(*it as Oid))
+                .collect()
+        };
+        Some([
+            positions(self.table(constraint.table)?, &key.columns)?,
+            positions(self.named_parent(parent)?, &key.parent_columns)?,
+        ])
     }
 
     /// The table that a foreign key leads to. Either may have been dropped.
