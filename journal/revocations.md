@@ -31,6 +31,16 @@ A revocation covers every grantor. In PostgreSQL it would leave another grantor'
 A grant counts only if it goes back to the owner by options, which is what defeats a grant that is concurrent with the loss of its grantor's option. PostgreSQL has no such rule: it cascades once, in one list, and
 not at all if a group of the grantor has the option. So a statement now edits the lists as PostgreSQL does (`sql/src/ddl/grant/lists.rs`), and marks what it leaves without a foundation as *standing*. A grant that it did not see has no mark, and falls.
 
+## Echoes
+
+0.7.0 does not read the appendix, and so kept a grant that a revocation had beaten (WARD-3). On such a depot, to grant it again then did nothing (USHER-9). So an upgraded full depot works out both readings, and where
+they differ it states the outcome in the old form, in a cell that is marked as an echo.
+
+Later releases do not count an echo, so it beats no grant there. If it has met a rightful grant for 0.7.0, the readings differ again, and the next echo restores that. A statement that replaces an echo replaces all that the echo stood for.
+Once all statements have arrived, every echo has the same value, so they end. `wait_for_sync` writes those that are due before it waits.
+
+In the moment between such a meeting and the next echo, a depot of 0.7.0 takes the privilege to be gone, and so records no `REVOKE` of it (GRANT-3).
+
 ## What it costs
 
 A repeated `REVOKE` adds a cell to its object's row, and `DROP OWNED` adds one to every object's. Cells are never collected. Each cell is some six bytes longer, and a revocation takes about twenty for each privilege.
@@ -38,7 +48,7 @@ The sizes are counted from the format, and were not measured.
 
 ## What is left
 
-A node of 0.7.0 does not read the appendix. It lets a grant on a column or by another grantor win, and it drops standing grants, until it is upgraded. Such a grant that a depot of 0.7.0 makes wins everywhere (WARD-3).
+A node of 0.7.0 drops standing grants until it is upgraded. A concurrent grant on a column or by another grantor wins everywhere if a depot of 0.7.0 ran either statement (WARD-3).
 What 0.7.0 did not record cannot be mended: repeat the `REVOKE`.
 
 ## Tests

@@ -7,6 +7,6 @@ nodes still refused the role. The manual says that such a grant works as usual. 
 
 **Cause.** 0.7.0 takes the first grant to be in force (WARD-3), and writes nothing for a repeated one. Granting on an upgraded depot mends it.
 
-**Open.** Nothing reaches the upgraded nodes for them to act on.
+**Fix.** Nothing of that grant reaches the upgraded nodes, so the older depot must learn first that the privilege is gone. A full depot now [echoes](../revocations.md#echoes) the outcome in the form that 0.7.0 reads.
 
 **Tests.** `--case USHER-9`, and its control in `cases_roles_concurrent_options.py`.

@@ -11,3 +11,5 @@
 **Test.** `--case EXCUSE-10`.
 
 **Cost, and what is left.** `USAGE` on a type is still not checked in expressions. On a superuser's table a cascade's triggers still run as the caller, which is on purpose. One case of `--case EXCUSE-10` is expected to fail for that.
+
+**A second look.** We tried to allow it where a superuser is the recorded owner of every trigger function. But a dump names the superuser as the owner of an earlier writer's function, and its restore records that. USHER-2 would be back, so a refusal stays.

@@ -6,6 +6,8 @@
 
 **Cause.** 0.7.0 neither reads nor writes [the appendix](../revocations.md) of a cell.
 
-**Fix.** None. A depot could state the outcome again in the old form, but that could defeat a rightful later grant on another depot.
+**Fix.** A full depot [echoes](../revocations.md#echoes) the outcome in the old form. That was first rejected because it could defeat a rightful later grant on another depot, which an echo cannot: only 0.7.0 counts it.
 
-**Test.** `--case WARD-3` is expected to fail.
+**What is left.** If a depot of 0.7.0 ran either statement, the grant stays on all nodes. Its cell does not say what it had seen, so a concurrent grant on a column has the same bytes as the usual one that follows a `REVOKE ALL`.
+
+**Test.** `--case WARD-3`, of which one is expected to fail.

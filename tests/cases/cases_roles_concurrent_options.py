@@ -1,6 +1,6 @@
 """What a depot's DROP OWNED, or its withdrawal of an option, does to another depot's grant."""
 
-from rig import case, expected_failure
+from rig import case
 from steps_roles import JOBS, as_role, is_refused, users
 
 
@@ -76,7 +76,6 @@ def grant_again(f, is_office_previous):
     f.expect((got := as_role(second, "ann", "SELECT note FROM jobs")) == [], f"granted: the login gets {got}")
 
 
-@expected_failure
 @case("wrong", "USHER-9")
 def later_grant_on_a_depot_of_the_previous_release_does_nothing(f):
     grant_again(f, is_office_previous=True)

@@ -134,7 +134,6 @@ def depot_of_the_previous_release_grants_a_column_after_a_revoke_on_its_table(f)
     expect_reads(f, [office, second], True)
 
 
-@expected_failure
 @case("hole", "WARD-3")
 def revoke_on_a_table_beats_a_concurrent_grant_on_its_column_on_a_tablet_of_the_previous_release(f):
     expect_reads(f, apart(f, [], ["REVOKE SELECT ON jobs FROM ann"], ["GRANT SELECT (note) ON jobs TO ann"], previous=True), False)
@@ -163,3 +162,28 @@ def tablet_revokes_from_its_own_role_after_a_grant_has_met_a_drop(f):
 @case("held")
 def tablet_revokes_from_its_own_role_after_a_grant_to_the_fleets(f):
     revoke_on_a_tablet(f, False)
+
+
+@case("hole", "WARD-3")
+def tablet_of_the_previous_release_follows_a_beaten_grant_a_new_one_and_its_revocation(f):
+    grant = "GRANT SELECT (note) ON jobs TO ann"
+    office, second, tablet = apart(f, [], ["REVOKE SELECT ON jobs FROM ann"], [grant], previous=True)
+    for depot, sql, reads in (second, grant, True), (office, "REVOKE SELECT (note) ON jobs FROM ann", False), (office, grant, True):
+        depot.run([sql])
+        f.settle()
+        expect_reads(f, [office, second, tablet], reads)
+
+
+@expected_failure
+@case("hole", "WARD-3")
+def revoke_on_a_table_beats_a_concurrent_grant_on_its_column_by_a_depot_of_the_previous_release(f):
+    office = f.add("office", previous=True)
+    office.run([*JOBS, *users("ann")])
+    second = f.add("second", [office], previous=False)
+    f.settle()
+    second.cut()
+    second.run(["REVOKE SELECT ON jobs FROM ann"])
+    office.run(["GRANT SELECT (note) ON jobs TO ann"])
+    second.heal()
+    f.settle()
+    expect_reads(f, [second], False)

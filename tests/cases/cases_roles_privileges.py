@@ -136,3 +136,12 @@ def anybody_may_give_a_function_to_the_owner_that_it_has(f):
 @case("promise", "WARD-6")
 def only_a_superuser_alters_a_replication_role(f):
     as_postgresql(f, ["ALTER ROLE ann CREATEROLE", "ALTER ROLE bob REPLICATION", "SET ROLE ann", "ALTER ROLE bob PASSWORD 'mine'", "ALTER ROLE crew PASSWORD 'mine'"])
+
+
+@case("held")
+def grant_on_all_tables_fails_as_postgresql_does_for_each_table_by_itself(f):
+    """With both tables in its schema, either error is right: PostgreSQL takes them in the order of its catalog's pages."""
+    grant = "GRANT SELECT ON ALL TABLES IN SCHEMA {} TO ann WITH GRANT OPTION"
+    as_postgresql(f, ["CREATE SCHEMA closed", "CREATE SCHEMA lent", "GRANT USAGE ON SCHEMA closed, lent TO PUBLIC", "CREATE TABLE closed.pay ()", "CREATE TABLE lent.jobs ()",
+                      grant.format("lent"), "SET ROLE ann", "GRANT SELECT ON lent.jobs TO bob WITH GRANT OPTION", "SET ROLE bob",
+                      *map(grant.format, ["closed", "lent", "closed, lent", "lent, closed"])])

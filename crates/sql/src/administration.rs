@@ -458,6 +458,8 @@ fn row_argument(call: &Call) -> Result<RowId> {
 
 fn wait_for_sync(call: &Call) -> Result<Value> {
     let runner = runner(call)?;
+    // It is a part of what has been merged so far. If it fails, the thread whose job it is says so.
+    _ = runner.engine().logins.echo_revocations();
     let synced = runner
         .engine()
         .network

@@ -348,6 +348,19 @@ impl Logins {
         self.database.complete_rights(&change)
     }
 
+    /// On a full depot, commits the [echoes](RightsChange::echoes) that a merge has made necessary.
+    pub fn echo_revocations(&self) -> Result<()> {
+        if !self.rights().needs_echoes() || !self.own_role()?.is_some_and(|it| it.does_chores()) {
+            return Ok(());
+        }
+        let _writing = self.writing.lock();
+        let change = RightsChange::echoes(&self.rights());
+        if change.is_empty() {
+            return Ok(());
+        }
+        self.database.complete_rights(&change)
+    }
+
     pub fn has_own_roles(&self) -> bool {
         self.known
             .read()

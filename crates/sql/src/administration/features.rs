@@ -28,14 +28,18 @@ pub fn declare(library: &mut Library) {
 fn enable_feature(call: &Call) -> Result<Value> {
     let runner = lasting_administrator(call)?;
     let membership = runner.engine().network.membership();
-    if let Some(feature) = (membership.feature_to_enable(call.text(0))).map_err(from_members)? {
-        take_schema_from_too_old(runner, &feature)?;
+    let new = (membership.feature_to_enable(call.text(0))).map_err(from_members)?;
+    if let Some(feature) = &new {
+        take_schema_from_too_old(runner, feature)?;
     }
     let too_old = recording(call, |_| {
         (membership.enable_feature(call.text(0))).map_err(from_members)
     })?;
     if call.text(0) == ROLES_FEATURE && runner.transaction.require_full_depot().is_ok() {
         runner.record_owners_of_earlier_functions()?;
+        if new.is_some() {
+            runner.record_earlier_views()?;
+        }
     }
     if let Some(nodes) = listed(too_old.iter().map(|it| &it.name)) {
         let warning = error!(

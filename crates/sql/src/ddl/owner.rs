@@ -198,6 +198,18 @@ impl Runner {
         Ok(())
     }
 
+    /// As the feature is enabled: any writer may have made the views that there are, so none is to pass a policy.
+    pub fn record_earlier_views(&self) -> Result<()> {
+        let (rights, catalog) = (self.rights(), self.catalog());
+        let mut views = catalog.views().map(|it| it.oid);
+        views.try_for_each(
+            |view| match is_temporary(view) || rights.stated_owner(view).is_some() {
+                true => Ok(()),
+                false => self.state(owned_by(view, None)),
+            },
+        )
+    }
+
     /// `OWNER TO`, for a role that owns the object or names the owner that it has.
     pub(super) fn set_owner(&self, object: Oid, written: &ast::Role) -> Result<()> {
         if !self.rights().is_enabled() {

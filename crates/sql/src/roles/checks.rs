@@ -191,6 +191,7 @@ impl Runner {
 
     /// See [`siding_query::Host::policies`].
     pub fn policies_for(&self, table: Oid, through: Option<Oid>) -> Option<Vec<Arc<Policy>>> {
+        let through = through.filter(|view| !self.rights().is_of_unknown_owner(*view));
         let authority = self.authority_through(through);
         let is_lifted = || (self.confinement.iter()).any(|it| it.lifts_policies(&authority, table));
         if !authority.is_subject_to_policies(table) || is_lifted() {

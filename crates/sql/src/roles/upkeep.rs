@@ -17,7 +17,7 @@ struct Seen {
     version: u64,
     /// The fleet's roles that one of the node's own hides.
     hidden: BTreeSet<RoleId>,
-    /// Whether a thread is completing the secrets, and whether it has to once more.
+    /// Whether a thread is completing the secrets and the echoes, and whether it has to once more.
     is_completing: bool,
     is_due: bool,
 }
@@ -33,9 +33,9 @@ pub fn start(engine: &Arc<Engine>) {
         let (are_new, has_work) = {
             let seen = &mut *seen.lock();
             let are_new = rights.version() > seen.version;
-            let has_keys = !rights.wrapped_keys().is_empty();
-            let has_work =
-                has_keys && (are_new || Roster::new(snapshot).has_changed_since(seen.sequence));
+            let may_have_work = !rights.wrapped_keys().is_empty() || rights.needs_echoes();
+            let has_work = may_have_work
+                && (are_new || Roster::new(snapshot).has_changed_since(seen.sequence));
             seen.version = seen.version.max(rights.version());
             seen.sequence = seen.sequence.max(snapshot.sequence());
             (are_new, has_work)
@@ -49,7 +49,7 @@ pub fn start(engine: &Arc<Engine>) {
             warn_of_hidden_roles(&rights, &mut seen.lock().hidden);
         }
         if has_work {
-            complete_secrets(engine, Arc::clone(&seen));
+            complete_rights(engine, Arc::clone(&seen));
         }
     };
     listener(&store.snapshot());
@@ -69,7 +69,7 @@ fn warn_of_hidden_roles(rights: &Rights, known: &mut BTreeSet<RoleId>) {
 }
 
 /// On a thread of its own, since a listener must not commit.
-fn complete_secrets(engine: Arc<Engine>, seen: Arc<Mutex<Seen>>) {
+fn complete_rights(engine: Arc<Engine>, seen: Arc<Mutex<Seen>>) {
     let shared = Arc::clone(&seen);
     let work = move || {
         loop {
@@ -82,6 +82,9 @@ fn complete_secrets(engine: Arc<Engine>, seen: Arc<Mutex<Seen>>) {
             }
             if let Err(error) = engine.logins.complete_secrets() {
                 tracing::warn!("some nodes cannot check the fleet's passwords yet: {error}");
+            }
+            if let Err(error) = engine.logins.echo_revocations() {
+                tracing::warn!("nodes of 0.7.0 cannot be told of a revoked grant yet: {error}");
             }
         }
     };

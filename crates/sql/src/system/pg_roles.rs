@@ -68,7 +68,17 @@ impl Reader<'_> {
                 };
                 named.is_none_or(|it| rights.has(it, Attribute::Superuser) && !is_due_to_lend())
             }
-            (None, None) => false,
+            // A view from before roles lends privileges, but passes no policy.
+            (None, None) => {
+                let used = self
+                    .catalog
+                    .query(object)
+                    .into_iter()
+                    .flat_map(|it| &it.depends_on);
+                let is_secured =
+                    |it: &Oid| rights.is_restricted(Subject::Object(*it), &Topic::RowSecurity);
+                rights.is_of_unknown_owner(object) && used.into_iter().any(is_secured)
+            }
         }
     }
 

@@ -34,6 +34,8 @@ pub struct Rights {
     subjects: OrdMap<Subject, Arc<BTreeMap<Topic, Stated>>>,
     /// See [`Self::latest_cells`].
     latest: OrdMap<Subject, Vec<ColumnId>>,
+    /// See [`RightsChange::echoes`].
+    due_echoes: OrdMap<Subject, Vec<stored::Statement>>,
     /// Of the roles that exist. Of two with one name, a node's own has the lower id.
     names: OrdSet<(String, RoleId)>,
     /// See [`RightsChange::verifiers`].
@@ -48,6 +50,19 @@ struct Stated {
     value: Value,
     /// Those of the stored statements that none has replaced.
     cells: Vec<ColumnId>,
+    /// The same for the [echoes](stored), by which 0.7.0 goes too.
+    echoes: Vec<ColumnId>,
+}
+
+impl Stated {
+    fn new(value: Value) -> Self {
+        let (cells, echoes) = Default::default();
+        Self {
+            value,
+            cells,
+            echoes,
+        }
+    }
 }
 
 fn new_version() -> u64 {
@@ -69,8 +84,7 @@ impl Rights {
     /// Makes a fact so, in this version only.
     pub fn state(&mut self, fact: Fact) {
         self.change(fact.subject, |topics| {
-            let (value, cells) = (fact.value, Vec::new());
-            Arc::make_mut(topics).insert(fact.topic, Stated { value, cells });
+            Arc::make_mut(topics).insert(fact.topic, Stated::new(fact.value));
         });
     }
 
@@ -94,6 +108,11 @@ impl Rights {
     /// The stored cells about a subject that no other came after. Whoever has seen these has seen them all.
     pub fn latest_cells(&self, subject: Subject) -> Vec<ColumnId> {
         self.latest.get(&subject).cloned().unwrap_or_default()
+    }
+
+    /// Whether 0.7.0 would take other grants to be in force, for want of [echoes](RightsChange::echoes).
+    pub fn needs_echoes(&self) -> bool {
+        !self.due_echoes.is_empty()
     }
 
     /// Whether this is so, by no more than one statement.
@@ -209,6 +228,11 @@ impl Rights {
             Value::Owner(owner) => *owner,
             _ => None,
         }
+    }
+
+    /// Whether it has been recorded that nobody knows whose an object is.
+    pub fn is_of_unknown_owner(&self, object: Oid) -> bool {
+        self.value(Subject::Object(object), &Topic::Owner) == Some(&Value::Owner(None))
     }
 
     /// It may have been dropped by a depot that did not know of the object.

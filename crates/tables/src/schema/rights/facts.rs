@@ -204,6 +204,14 @@ pub enum Value {
 }
 
 impl Value {
+    /// `None` unless it is of a grant or a membership.
+    pub(super) fn hold(&self) -> Option<Hold> {
+        match self {
+            Self::Held { hold, .. } => Some(*hold),
+            _ => None,
+        }
+    }
+
     /// What counts where two depots have stated these, and neither knew of the other. It allows nothing that one of them forbids.
     pub(super) fn safer(self, other: Self) -> Self {
         match (self, other) {

@@ -136,8 +136,8 @@ impl<'a> Revocations<'a> {
         true
     }
 
-    /// Takes from what is so of a topic all that a concurrent revocation covers.
-    pub fn limit(&self, topic: &Topic, stated: &mut Stated, lineage: &Lineage) {
+    /// Takes from what is so of a topic all that a concurrent revocation covers, and tells whether that was anything.
+    pub fn limit(&self, topic: &Topic, stated: &mut Stated, lineage: &Lineage) -> bool {
         let (right, place) = match *topic {
             Topic::Grant {
                 place,
@@ -146,12 +146,12 @@ impl<'a> Revocations<'a> {
                 ..
             } => (Right::Privilege(grantee, privilege), place),
             Topic::MemberOf(group) => (Right::Membership(group), Place::Whole),
-            _ => return,
+            _ => return false,
         };
         let Value::Held { hold, .. } = &mut stated.value else {
-            return;
+            return false;
         };
-        let mut statements = None;
+        let (mut statements, unlimited) = (None, *hold);
         for revocation in self.0.get(&right).into_iter().flatten() {
             let covers = [place, Place::Whole].contains(&revocation.place);
             if !covers || *hold <= revocation.to {
@@ -165,5 +165,6 @@ impl<'a> Revocations<'a> {
                 *hold = revocation.to;
             }
         }
+        *hold != unlimited
     }
 }
