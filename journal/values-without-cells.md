@@ -19,5 +19,5 @@ drops the column within that error of the delete, the test can miss.
 - To compute the old value again takes the dropped expression, and the migrations since in their order. A refusal is exact, and `undelete` still works.
 - To keep the inputs of a generated primary key in a tombstone would give its entries a key. But a delete would then not erase those inputs. Such entries still have only `row_id`.
 
-**What is left.** If a migration copies a generated column, or one that a late row's node did not know, with an `UPDATE` and then drops it, that row has NULL in the copy
-and is not listed. It wrote nothing there, and no backfill reaches late rows. The random run of twins met this once in 150 runs, and now leaves that pair of steps out.
+**What is left.** If a migration copies a generated column, or one that a late row's node did not know, with an `UPDATE` and then drops it, that row has NULL in the copy.
+It is [listed only if its node did not know the copy either](bugs/CELL-6-a-copy-missed-a-late-rows-unwritten-value.md). The random run of twins met this once in 150 runs, and now leaves that pair of steps out.

@@ -3,5 +3,5 @@
 - **Found by:** a lead of an independent model-run test of offline work beside migrations.
 - **How it shows:** After a `USING` that cannot be repeated, a late value stays listed although the column has been updated since. The manual says that this ends the entry.
 - **Cause:** The late value is in the column's former cell, which an update does not write.
-- **Open.** `siding.dismiss` ends it. No fix was tried. To erase the former cell at every update would take a value that no query has shown to that writer.
+- **Open, on purpose.** After such a `USING` the column still shows its converted earlier value, and nothing in the row hints at the late one. An operator who has read the entry and an application that has not send the same `UPDATE`. To end the entry for the first would erase a confirmed value that nobody has seen for the second, and a backfill would erase them all. A needless entry is the lesser bug, and `siding.dismiss` ends it. The manual now says so.
 - **Test:** `--case CELL-5`, which is expected to fail.

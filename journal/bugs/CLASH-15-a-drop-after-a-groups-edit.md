@@ -7,4 +7,11 @@
 - **Test:** `--case CLASH-15`.
 - **Not chosen:** To record the first author in the cell is a new format. Marks name that author, but are dropped after some weeks.
 - **Cost:** Such a drop can keep values that really were the depot's own.
-- **What is left:** A table that was made local keeps nothing when it is dropped.
+
+## A table that was made local
+
+The call inserts the rows again as the depot's own, so a later drop kept nothing.
+
+- **Fix:** The cells that have the version of that call count as passed on. Only those go to the shelf: what was written since must never leave its node.
+- **Not chosen:** To keep the rows at the call. Every table of sessions would then get an entry, and its drop would need a second shelf.
+- **Cost:** `written_by` names the depot. If a depot of 0.7.0 hears of such a drop only through a tablet, it puts its own local rows of that table on the shelf, which the other full depots have too.

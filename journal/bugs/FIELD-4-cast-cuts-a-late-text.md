@@ -30,3 +30,12 @@
 - **Limit:** conversions that earlier releases stored list nothing, since they did not write the rows that they saw.
 
 A second model agreed to the changes of tests.
+
+## Conversions of 0.4.0
+
+We had held that their late values cannot be told from those that the migration saw. That is true only of some: a cell that was written after the migration, and does not name it, is late.
+
+- **Fix:** Such a cell is judged as if the step had been stored today (`TypeHistory::with_earlier_cuts`), and listed whole. The mending at an upgrade leaves it alone, where it used to erase the original.
+- **Cost:** A writer whose clock was ahead can have a value listed that the migration saw.
+- **What is left:** A value that was written before the migration, and delivered after it, has the same bytes as one that the migration meant to cut. And an upgrade to 0.6.0 or 0.7.0 has already replaced the cut texts that it found.
+- **Test:** `--case FIELD-4`, of which one is expected to fail.

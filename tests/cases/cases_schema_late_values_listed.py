@@ -1,6 +1,6 @@
 """Values that a migration must show or list."""
 from rig import answer, case, connect, expected_failure
-from steps_collisions import apart
+from steps_collisions import apart, rows_listed
 
 
 # Two nodes' late values of one column, from before and after a rewrite of it.
@@ -228,13 +228,11 @@ def replace_a_column_beside_a_late_row(f, columns, additions):
         f.expect(totals == [("21",), ("21",)] or entries == [("2",)], f"as-if-before-or-listed: {node.name} has {totals}, and lists {entries}")
 
 
-@expected_failure
 @case("wrong", "CELL-6")
 def late_row_is_right_or_listed_after_a_generated_column_is_replaced(f):
     replace_a_column_beside_a_late_row(f, ", total int GENERATED ALWAYS AS (qty * 7) STORED", [])
 
 
-@expected_failure
 @case("wrong", "CELL-6")
 def late_row_is_right_or_listed_after_a_column_with_a_default_is_added_and_replaced(f):
     replace_a_column_beside_a_late_row(f, "", ["ALTER TABLE orders ADD total int DEFAULT 21"])
@@ -245,7 +243,54 @@ def late_row_is_listed_after_a_stored_column_is_replaced(f):
     replace_a_column_beside_a_late_row(f, ", total int DEFAULT 21", [])
 
 
-@expected_failure
 @case("loss", "CLASH-15")
 def drop_keeps_a_tablets_value_whose_table_was_made_local(f):
     drop_a_tablets_text_that_the_depot_wrote_again(f, [], ["SELECT siding.set_replication('verdicts', 'local')"])
+
+
+@case("loss", "CLASH-15")
+def drop_of_a_local_table_keeps_what_was_shared_and_nothing_that_was_written_since(f):
+    depot, tablet = f.pair("CREATE TABLE verdicts (id int PRIMARY KEY, reason text, token text)")
+    tablet.run(["INSERT INTO verdicts VALUES (1, 'rail cracked', 'none'), (2, repeat('x', 200000), 'none')"])
+    f.sync()
+    depot.run(["SELECT siding.set_replication('verdicts', 'local')", "UPDATE verdicts SET token = 'secret'", "INSERT INTO verdicts VALUES (3, 'secret')"])
+    second = f.add("second", [depot])
+    depot.run(["DROP TABLE verdicts"])
+    f.sync()
+    for node in depot, second:
+        kept = node.rows("SELECT row_data->>'id', length(row_data->>'reason'), row_data::text LIKE '%secret%' FROM siding.removed ORDER BY 1")
+        f.expect(kept == [("1", 12, False), ("2", 200000, False)], f"drop-keeps: {node.name} has {kept}")
+
+
+@case("wrong", "CELL-6")
+def just_the_rows_that_a_copy_of_a_generated_column_missed_are_listed_until_they_are_mended(f):
+    depot, ann = f.pair("CREATE TABLE orders (id int PRIMARY KEY, qty int, total int GENERATED ALWAYS AS (qty * 7) STORED)",
+                        "INSERT INTO orders VALUES (1, 3), (2, NULL), (3, 0)")
+    bob = f.add("bob", [depot], (1,))
+    f.settle()
+    bob.cut()
+    ann.cut()
+    ann.run(["INSERT INTO orders VALUES (4, 3)"])
+    depot.run(["ALTER TABLE orders ADD copy int", "UPDATE orders SET copy = total WHERE qty IS DISTINCT FROM 0"])
+    ann.heal()
+    f.sync(ann)
+    depot.run(["ALTER TABLE orders DROP total", "INSERT INTO orders VALUES (5, 3)"])
+    bob.run(["INSERT INTO orders VALUES (6, 3)", "UPDATE orders SET id = 10 WHERE id = 1"])
+    bob.heal()
+    f.sync()
+    for node in f.nodes:
+        f.expect(rows_listed(node) == [("4",), ("6",)], f"late-rows-listed: {node.name} lists {rows_listed(node)}")
+    depot.run(["UPDATE orders SET copy = 21 WHERE id = 4", "SELECT siding.dismiss(_row_id) FROM orders WHERE id = 6"])
+    f.sync()
+    for node in f.nodes:
+        f.expect(not rows_listed(node), f"entries-end: {node.name} lists {rows_listed(node)}")
+
+
+@expected_failure
+@case("wrong", "CELL-6")
+def late_row_of_a_node_that_knew_the_new_column_is_right_or_listed_after_the_generated_one_is_dropped(f):
+    depot, tablet = f.pair("CREATE TABLE orders (id int PRIMARY KEY, qty int, total int GENERATED ALWAYS AS (qty * 7) STORED)",
+                           "INSERT INTO orders VALUES (1, 3)", "ALTER TABLE orders ADD copy int")
+    apart(f, depot, tablet, ["UPDATE orders SET copy = total", "ALTER TABLE orders DROP total"], ["INSERT INTO orders VALUES (2, 3)"])
+    copies = answer(depot, "SELECT copy FROM orders")
+    f.expect(copies == [("21",)] * 2 or rows_listed(depot) == [("2",)], f"as-if-before-or-listed: {copies}, with no entry")

@@ -81,15 +81,31 @@ impl<'p> TableScan<'p> {
         )
     }
 
-    /// Starts on a range that has failed with `error`, if that was only for rows whose keys cannot be
-    /// read or computed, and which the filter would turn down anyway.
+    /// Starts on a `range` that has failed with `error`, if that was only for rows whose keys cannot be
+    /// read or computed, and which the range's other keys or the filter would turn down anyway.
     #[cold]
-    fn pass_unreadable_rows(&mut self, error: Error, frame: &mut [Value], run: &Run) -> Result<()> {
+    fn pass_unreadable_rows(
+        &mut self,
+        (range, error): (&KeyRange, Error),
+        frame: &mut [Value],
+        run: &Run,
+    ) -> Result<()> {
         let backwards = self.is_backwards();
-        let rows = self.reader.as_ref().and_then(|it| it.unreadable_rows());
+        let rows = self
+            .reader
+            .as_ref()
+            .and_then(|it| it.unreadable_rows(Some(range)));
         let (Some(reader), Some(rows)) = (&mut self.reader, rows) else {
             return Err(error);
         };
+        // Ranges of several indexes are the branches of an OR. They have no order, and the filter tests all that they give.
+        if let Access::Index { ranges, .. } = &self.scan.access
+            && ranges.iter().any(|it| it.index.oid != ranges[0].index.oid)
+        {
+            self.parts_memory.grow(rows.len() * size_of::<Part>())?;
+            self.parts.extend(rows.into_iter().map(Part::Row));
+            return reader.start_without_unreadable_rows(backwards);
+        }
         let slots = &self.scan.slots;
         'rows: for id in rows {
             reader.read(id, &mut frame[slots.columns()])?;
@@ -307,7 +323,7 @@ impl<'p> Operator<'p> for TableScan<'p> {
                 if let Some(reader) = self.reader.as_mut().filter(|_| self.is_reading)
                     && let Err(error) = reader.start_range(range.index.oid, &self.only, *backwards)
                 {
-                    self.pass_unreadable_rows(error, frame, run)?;
+                    self.pass_unreadable_rows((&self.only.clone(), error), frame, run)?;
                 }
                 return Ok(());
             }
@@ -377,7 +393,7 @@ impl<'p> Operator<'p> for TableScan<'p> {
                 Some(Part::Row(id)) => reader.start_row(id)?,
                 Some(Part::Range(index, range)) => {
                     if let Err(error) = reader.start_range(index.oid, &range, backwards) {
-                        self.pass_unreadable_rows(error, frame, run)?;
+                        self.pass_unreadable_rows((&range, error), frame, run)?;
                     }
                 }
                 None => return Ok(false),

@@ -36,7 +36,7 @@ pub fn candidates(
     };
     match finder.rows(&wanted, usize::MAX) {
         // Some rows have no entries, as a large value of theirs cannot be read. Other conditions may yet leave them out.
-        Err(_) if finder.entries.unreadable_rows().is_some() => Ok(None),
+        Err(_) if finder.entries.unreadable_rows(None).is_some() => Ok(None),
         rows => rows,
     }
 }

@@ -11,7 +11,7 @@ use siding_tables::catalog::{
     View,
 };
 use siding_tables::rights::Topic;
-use siding_tables::{Table, TableLock};
+use siding_tables::{Oid, Table, TableLock};
 use siding_values::{Error, Result, bail};
 
 use super::{constraint, naming, storage};
@@ -96,6 +96,22 @@ fn check_conversions(table: &Table, actions: &[TableAction]) -> Result<()> {
     Ok(())
 }
 
+/// The table's keys to itself that have their types changed at both ends. They hold again only after the last of those changes.
+fn keys_converted_at_both_ends(table: &Table, actions: &[TableAction]) -> Vec<Oid> {
+    let is_converted = |position: &usize| {
+        actions.iter().any(|it| {
+            matches!(it, TableAction::AlterColumn { column, action: ColumnAction::SetType { .. } }
+                if *column == table.columns[*position].name)
+        })
+    };
+    let keys = table.foreign_keys().filter(|(_, key)| {
+        key.parent == table.oid
+            && key.columns.iter().any(is_converted)
+            && key.parent_columns.iter().any(is_converted)
+    });
+    keys.map(|(constraint, _)| constraint.oid).collect()
+}
+
 /// Storage parameters after SET or RESET.
 fn changed_options(
     method: &str,
@@ -136,7 +152,9 @@ impl Runner {
         };
         // A new CHECK passes the table's values to its functions.
         self.note_reached(self.secrecy_of_table(relation.oid()));
+        let mut postponed = Vec::new();
         if let Relation::Table(table) = &relation {
+            postponed = keys_converted_at_both_ends(table, &alter.actions);
             self.check_not_in_use(table, "ALTER TABLE")?;
             check_conversions(table, &alter.actions)?;
         }
@@ -150,7 +168,7 @@ impl Runner {
                 (Relation::Table(table), _)
                     if table.materialized.is_none() || only_advises(action) =>
                 {
-                    self.apply(&self.table(table.oid)?, action)?;
+                    self.apply(&self.table(table.oid)?, action, &postponed)?;
                 }
                 (
                     Relation::Index(index),
@@ -184,10 +202,20 @@ impl Runner {
                 _ => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", alter.name.name),
             }
         }
-        Ok(())
+        (postponed.iter()).try_for_each(|key| self.check_postponed_key(relation.oid(), *key))
     }
 
-    fn apply(&self, table: &Arc<Table>, action: &TableAction) -> Result<()> {
+    /// The statement may have dropped it.
+    fn check_postponed_key(&self, table: Oid, oid: Oid) -> Result<()> {
+        let table = self.table(table)?;
+        let Some((constraint, key)) = table.foreign_keys().find(|(it, _)| it.oid == oid) else {
+            return Ok(());
+        };
+        self.check_key_types(&constraint.name, table.oid, key)?;
+        (self.transaction).validate_constraint(&self.catalog(), &table, oid, self)
+    }
+
+    fn apply(&self, table: &Arc<Table>, action: &TableAction, postponed: &[Oid]) -> Result<()> {
         if let TableAction::AddColumn { .. }
         | TableAction::DropColumn { .. }
         | TableAction::AlterColumn {
@@ -222,7 +250,9 @@ impl Runner {
                 }
                 Err(error) => self.fail_or_skip(error, *if_exists),
             },
-            TableAction::AlterColumn { column, action } => self.alter_column(table, column, action),
+            TableAction::AlterColumn { column, action } => {
+                self.alter_column(table, column, action, postponed)
+            }
             TableAction::AddConstraint(constraint) => self.add_constraint(table.oid, constraint),
             TableAction::DropConstraint {
                 name,

@@ -299,11 +299,13 @@ impl Runner {
         }
     }
 
+    /// A change of type does not check the foreign keys that are `postponed`.
     pub(super) fn alter_column(
         &self,
         table: &Arc<Table>,
         name: &str,
         action: &ColumnAction,
+        postponed: &[Oid],
     ) -> Result<()> {
         let position = column_position(table, name)?;
         let mut column = table.columns[position].clone();
@@ -322,7 +324,7 @@ impl Runner {
             } => {
                 column.data_type = self.resolve_type(type_name)?;
                 column.collation = self.apply_collation(written.as_ref(), &mut column.data_type)?;
-                return self.change_type(table, position, column, using.as_ref());
+                return self.change_type(table, position, column, using.as_ref(), postponed);
             }
             ColumnAction::SetDefault(_) | ColumnAction::SetNotNull(false)
                 if column.identity.is_some() =>
@@ -390,7 +392,9 @@ impl Runner {
                     expression: expression.bound,
                     sql: None,
                 };
-                return self.transaction.change_column_type(column, using, self);
+                return self
+                    .transaction
+                    .change_column_type(column, using, &[], self);
             }
         }
         self.store(Definition::Column(column))
@@ -402,6 +406,7 @@ impl Runner {
         position: usize,
         column: Column,
         using: Option<&ast::Expr>,
+        postponed: &[Oid],
     ) -> Result<()> {
         let (old, new) = (&table.columns[position], column.data_type.clone());
         check_storable(&old.name, &new)?;
@@ -440,7 +445,7 @@ impl Runner {
             expression: source,
         };
         self.trace_filling(table.oid, Filling::AllRows, || {
-            self.transaction.change_column_type(column, using, self)
+            (self.transaction).change_column_type(column, using, postponed, self)
         })?;
         if let Some(identity) = old.identity {
             let options = SequenceOptions {
@@ -449,7 +454,7 @@ impl Runner {
             };
             self.change_sequence(identity.sequence, &options)?;
         }
-        self.rebind_users(table, position)?;
+        self.rebind_users(table, position, postponed)?;
         self.check_generated_values_kept(old, position)
     }
 
@@ -545,7 +550,7 @@ impl Runner {
     }
 
     /// After a column's type has changed, binds again the expressions of `before` that use it, and checks its keys.
-    fn rebind_users(&self, before: &Table, position: usize) -> Result<()> {
+    fn rebind_users(&self, before: &Table, position: usize, postponed: &[Oid]) -> Result<()> {
         let table = self.table(before.oid)?;
         self.rebind_rules(&table)?;
         if let Some(expression) = &before.columns[position].generated {
@@ -586,7 +591,7 @@ impl Runner {
                     constraint.kind = ConstraintKind::Check(condition);
                     self.store(Definition::Constraint(constraint))?;
                 }
-                ConstraintKind::ForeignKey(key) => {
+                ConstraintKind::ForeignKey(key) if !postponed.contains(&constraint.oid) => {
                     self.check_key_types(&constraint.name, constraint.table, key)?
                 }
                 _ => {}

@@ -250,7 +250,7 @@ fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]>
                 .map_err(|_| Flaw::Generation(position))
         }
         (None, Some(bytes)) => {
-            if column.is_behind_fence(document) {
+            if row.is_behind_fence(position) {
                 flaws.push(Flaw::BehindFence(position));
             }
             // A default that a depot filled in before it knew of the migration is nobody's write.
@@ -270,6 +270,7 @@ fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]>
                 .filter(|_| {
                     !column.is_cut_short(bytes) && (!column.loses_part(bytes) || is_default())
                 })
+                .filter(|_| !column.is_late_for_earlier_cut(document))
                 .ok_or(Flaw::Unfit(position))
         }
         (None, None) if table.layout.needs_cell[position] => Err(Flaw::Unfit(position)),

@@ -217,7 +217,8 @@ impl Scan {
 
     /// After [`Self::start_range`] has failed: the rows that it failed for, if that is because large
     /// values of their keys cannot be read, or their keys cannot be computed. They may or may not be in the range.
-    pub fn unreadable_rows(&self) -> Option<Vec<RowId>> {
+    /// If that is given, those are left out that another of their keys puts outside it.
+    pub fn unreadable_rows(&self, range: Option<&KeyRange>) -> Option<Vec<RowId>> {
         let scan = self.index.as_ref()?;
         let unreadable = scan.unreadable.as_ref();
         let unreadable = unreadable.filter(|_| scan.needs_unreadable_rows(&self.table));
@@ -226,11 +227,13 @@ impl Scan {
             // The transaction has entries of its own for these.
             rows.retain(|id| log.lock().get(*id, self.snapshot.tick).is_none());
         }
+        let failures = || scan.failures_in_span(self.is_order_relied_on);
         rows.extend(
-            scan.failures_in_span(self.is_order_relied_on)
+            failures()
+                .filter(|it| range.is_none_or(|range| it.1.may_be_in(range)))
                 .map(|it| it.0),
         );
-        (unreadable.is_some() || !rows.is_empty()).then_some(rows)
+        (unreadable.is_some() || failures().next().is_some()).then_some(rows)
     }
 
     /// Starts on that range all the same, for a caller that has no use for any of those rows.

@@ -9,7 +9,7 @@
 //!
 //! Entries of unique indexes end in the row's id as well, because a merge can bring two rows with one key.
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
 use siding_store::{RowId, RowKey};
@@ -209,6 +209,7 @@ impl Index {
         Some(Failure {
             error: error?,
             place: Span::prefixed(&self.prefix(&known)),
+            parts: self.keys.iter().map(|it| it.value(row).ok()).collect(),
             is_absent,
         })
     }
@@ -245,6 +246,8 @@ pub(crate) struct Failure {
     pub error: Error,
     /// The keys that start with the parts before the one that fails. There is no telling where among them the row belongs.
     place: Span,
+    /// The parts of its key, as far as they do not fail.
+    parts: Vec<Option<Value>>,
     /// Whether the predicate fails, so that the row has no entry at all.
     is_absent: bool,
 }
@@ -255,6 +258,29 @@ impl Failure {
         let overlaps = span.start < self.place.end && self.place.start < span.end;
         let covers = span.start <= self.place.start && self.place.end <= span.end;
         overlaps && (self.is_absent || !covers || is_order_relied_on)
+    }
+
+    /// False if a part that does not fail puts the row outside `range`, whatever the others were meant to be.
+    pub fn may_be_in(&self, range: &KeyRange) -> bool {
+        let encoded = |value: &Value| {
+            let mut bytes = Vec::new();
+            key::encode(value, key::Order::ASCENDING, &mut bytes);
+            bytes
+        };
+        let mut pairs = self.parts.iter().zip(&range.equal);
+        let bounds = [&range.lower, &range.upper].map(|it| it.as_ref().map(encoded));
+        let is_within = |part: &Value| {
+            let [lower, upper] = bounds;
+            match part.is_null() {
+                true => !range.not_null,
+                false => (lower, upper).contains(&encoded(part)),
+            }
+        };
+        let next = self.parts.get(range.equal.len()).and_then(Option::as_ref);
+        pairs.all(|(part, wanted)| {
+            part.as_ref()
+                .is_none_or(|it| encoded(it) == encoded(wanted))
+        }) && next.is_none_or(is_within)
     }
 }
 

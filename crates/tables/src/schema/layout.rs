@@ -26,9 +26,11 @@ use super::large::{self, ByteUse, HeldBlob, Owner};
 use super::policies::is_widening;
 use super::read_marks::DroppedInput;
 use super::renumbering::DroppedKey;
+use super::row_version::RowVersion;
 use super::sums::{self, Sum};
 use super::witness::Witness;
 use crate::errors::from_store;
+use crate::time::timestamp;
 
 /// What is worked out once for each version of a table.
 #[derive(Clone, Debug)]
@@ -136,7 +138,9 @@ impl Layout {
             dropped_inputs,
             dropped_keys,
             choices: Choice::all(columns, constraints),
-            needs_cell: missing.iter().map(Option::is_none).collect(),
+            needs_cell: (missing.iter().zip(columns))
+                .map(|(value, it)| value.is_none() || it.storage.replaces_unwritten)
+                .collect(),
             missing: missing.into_iter().map(Option::unwrap_or_default).collect(),
             indexes: indexes
                 .iter()
@@ -300,18 +304,18 @@ impl Table {
         vec![Value::Null; self.columns.len()]
     }
 
-    /// The cells that a deleted row keeps, so that a late update can be listed with its key.
-    pub(crate) fn key_cells(&self) -> Vec<ColumnId> {
+    /// The columns of the key that an entry names its row by.
+    pub(crate) fn key_positions(&self) -> impl Iterator<Item = usize> {
         let index = self
             .primary_key()
             .or_else(|| self.indexes.iter().find(|index| index.unique));
-        let positions = index
-            .into_iter()
-            .flat_map(|index| &index.keys)
-            .filter_map(|part| part.position());
-        positions
-            .map(|position| self.columns[position].storage.cell)
-            .collect()
+        let parts = index.into_iter().flat_map(|index| &index.keys);
+        parts.filter_map(|part| part.position())
+    }
+
+    /// The cells that a deleted row keeps, so that a late update can be listed with its key.
+    pub(crate) fn key_cells(&self) -> Vec<ColumnId> {
+        Vec::from_iter(self.key_positions().map(|it| self.columns[it].storage.cell))
     }
 
     pub(crate) fn index_signature(&self, index: Oid) -> Option<u128> {
@@ -339,6 +343,7 @@ impl Column {
                 column.has_been_sum(),
             );
             stable_hash(&(&column.data_type, storage, derived))
+                ^ u128::from(storage.replaces_unwritten)
         };
         let generated = self.generated.as_ref().map(|generated| {
             let mut expression = generated.bound.clone();
@@ -371,6 +376,7 @@ impl Column {
             && is_simple(self)
             && is_simple(earlier)
             && self.storage.missing == earlier.storage.missing
+            && self.storage.replaces_unwritten == earlier.storage.replaces_unwritten
     }
 
     /// Appends the cell for a value that was read from this very cell, or is to stay in its row
@@ -444,6 +450,28 @@ impl Column {
             && history.may_lose_part(time, named)
             && (BlobRef::decode(bytes).is_some()
                 || history.loses_part(time, named, sums::without_seen(written), &self.data_type))
+    }
+
+    /// Whether a row's cell [loses a part](Self::loses_part) by a change of type of 0.4.0 or earlier, and was written after that.
+    pub(crate) fn is_late_for_earlier_cut(&self, row: &Document) -> bool {
+        // Today's release too stores plain replays for a local table, to which nothing comes late.
+        let cell = row.cell(self.storage.cell).filter(|_| !row.is_local());
+        let Some(cell) = cell.filter(|it| !it.value.is_empty() && !self.has_been_sum()) else {
+            return false;
+        };
+        let (named, written) = cell::split_conversion(&cell.value);
+        let time = timestamp(cell.version.time.micros);
+        (self.storage.history.with_earlier_cuts(time, named)).is_some_and(|history| {
+            BlobRef::decode(&cell.value).is_some()
+                || history.loses_part(i64::MAX, named, written, &self.data_type)
+        })
+    }
+
+    /// The same for a row as a transaction has it.
+    pub(crate) fn is_late_for_earlier_cut_in(&self, row: &RowVersion) -> Result<bool> {
+        let is_converted = self.storage.history.current().is_some();
+        let may_be = is_converted && row.change(self.storage.cell).is_none();
+        Ok(may_be && self.is_late_for_earlier_cut(&row.seen()?))
     }
 
     /// Whether a cell has been through abandoned conversions, which can have lost a part of its value by their casts and in no other way.

@@ -19,9 +19,10 @@ use super::catalog::identity::{WITNESS_CELLS, hash_within};
 use super::conversions::source_of as source_of_conversion;
 use super::large::{ByteUse, Owner};
 use super::late_defaults::FILLED_AT;
-use super::layout::CellSource;
+use super::layout::{CellSource, LazyRow};
 use super::renumbering::{is_same_write, write_number};
 use super::row_version::RowVersion;
+use super::sources::stored_inputs;
 use super::type_history::Conversion;
 
 /// What the read marks of a dropped column are compared with.
@@ -185,7 +186,13 @@ impl Column {
         !missed.is_empty() && self.has_unread_write(&missed, document)
     }
 
-    /// The same for a row as a transaction has it.
+    /// Whether the only fences that a cell has missed are those of foreign keys whose parents' keys were converted.
+    fn has_missed_only_key_fences(&self, document: &Document) -> bool {
+        let missed = self.missed_fences(document.value(self.storage.cell).unwrap_or_default());
+        missed.iter().all(|it| !it.is_input_fence())
+    }
+
+    /// The same as [`Self::is_behind_fence`] for a row as a transaction has it.
     pub(crate) fn is_behind_fence_in(&self, row: &RowVersion) -> Result<bool> {
         let bytes = row.cell_value(self.storage.cell)?.unwrap_or_default();
         let missed = self.missed_fences(&bytes);
@@ -197,6 +204,31 @@ impl Column {
         let bytes = document.value(self.storage.cell).unwrap_or_default();
         Ok(self.read(owner, bytes, ByteUse::Always)?.is_none()
             || self.is_behind_fence(document)
-            || self.loses_part(bytes))
+            || self.loses_part(bytes)
+            || self.is_late_for_earlier_cut(document))
+    }
+}
+
+impl LazyRow<'_> {
+    /// Whether the column at `position` is listed for being [behind a fence](Column::is_behind_fence). It is not if that only guards
+    /// foreign keys which are generated from it, and those are NULL.
+    pub(crate) fn is_behind_fence(&mut self, position: usize) -> bool {
+        let (table, document) = (self.table, self.document);
+        let column = &table.columns[position];
+        if !column.is_behind_fence(document) {
+            return false;
+        }
+        let dropped = table.layout.dropped_keys.iter().map(|it| &it.columns);
+        let keys = table.foreign_keys().map(|(_, key)| &key.columns);
+        let mut parts = Vec::from_iter(keys.chain(dropped).flatten().copied());
+        parts.retain(|it| stored_inputs(&table.columns, &[*it]).contains(&position));
+        let is_null = |part: &usize| {
+            let generated = table.columns[*part].generated.as_ref();
+            generated.is_some_and(|it| it.bound.columns() == [position])
+                && self.with(&[*part])[*part].is_null()
+        };
+        parts.is_empty()
+            || !column.has_missed_only_key_fences(document)
+            || !parts.iter().all(is_null)
     }
 }

@@ -39,7 +39,7 @@ use siding_values::{
 use super::catalog::Oid;
 use super::catalog::identity::{cell_id, stable_hash};
 use super::layout::evaluate;
-use super::survival::{Scrutiny, keeps_all, survives};
+use super::survival::{Scrutiny, is_hash, keeps_all, survives};
 
 /// Identifies a conversion among those of its column.
 pub(crate) type ConversionId = NonZeroU32;
@@ -500,6 +500,38 @@ impl TypeHistory {
     ) -> bool {
         self.replay_and_compare(time, named, written, data_type, Some(Question::IsListed))
             .is_ok_and(|(_, answer)| answer)
+    }
+
+    /// This history as today's release would have stored it, if that differs for a cell which was written at `time` and names `named`.
+    ///
+    /// Up to 0.4.0 a step that may lose a part was a plain replay, and its migration left the values that it saw as they were. So only
+    /// its time tells that a cell is late for it.
+    pub fn with_earlier_cuts(&self, time: i64, named: Option<ConversionId>) -> Option<Self> {
+        let as_cut = |step: &Conversion| match &step.method {
+            Method::Replay(using, environment)
+                if step.rank < time && !keeps_all(using) && !using.any(&mut is_hash) =>
+            {
+                Some(Method::Cut {
+                    asked: using.clone(),
+                    whole: using.clone(),
+                    environment: environment.clone(),
+                    scrutiny: Scrutiny::Full,
+                })
+            }
+            _ => None,
+        };
+        if named == self.current || self.steps.iter().all(|it| it.rank >= time) {
+            return None;
+        }
+        let next = self.origin(named)?.next;
+        let mut history = None;
+        for (place, step) in self.steps.iter().enumerate().skip(next) {
+            if let Some(method) = as_cut(step) {
+                let steps = &mut history.get_or_insert_with(|| self.clone()).steps;
+                Arc::make_mut(&mut steps[place]).method = method;
+            }
+        }
+        history
     }
 
     /// Whether reading a cell applies a `USING` that hides a part of it by more than the cast to the new type.

@@ -126,7 +126,9 @@ fn give_own_type(
         expression,
         sql: None,
     };
-    runner.transaction.change_column_type(column, using, runner)
+    runner
+        .transaction
+        .change_column_type(column, using, &[], runner)
 }
 
 /// A type for the same values, with new composite types in the places of the row types that have been reshaped.

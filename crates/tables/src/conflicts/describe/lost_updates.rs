@@ -1,13 +1,14 @@
 //! Making the rows of `siding.lost_updates`, which have the columns of `siding.conflicts`.
 
 use siding_store::{Document, RowKey};
-use siding_values::{Json, Result, Type, Value};
+use siding_values::{Json, NoSession, Result, Type, Value};
 
 use super::{Describer, Subject, to_json};
 use crate::conflicts::Conflict;
 use crate::conflicts::lost_updates::Entry;
 use crate::derive::lost_updates::Columns;
 use crate::derive::lost_updates::repeats::Digest;
+use crate::schema::layout::{LazyRow, RowBuffers};
 use crate::time::timestamp;
 
 impl Describer<'_> {
@@ -44,6 +45,26 @@ impl Describer<'_> {
             .transpose()
     }
 
+    /// The parts of a row's key that have no cells, if the row is still there to compute them from.
+    fn generated_key(&self, key: RowKey, document: &Document) -> Vec<(String, Json)> {
+        let Some(table) = (self.catalog.table(key.table.0)).filter(|_| document.is_visible())
+        else {
+            return Vec::new();
+        };
+        let mut buffers = RowBuffers::default();
+        let mut row = LazyRow::new(table, key.row, document, &mut buffers);
+        let mut parts = Vec::new();
+        for position in table.key_positions() {
+            let column = &table.columns[position];
+            if column.generated.is_some()
+                && let Ok(value) = row.with(&[position])[position].load(&NoSession)
+            {
+                parts.push((column.name.clone(), to_json(&value, &column.data_type)));
+            }
+        }
+        parts
+    }
+
     fn key_and_lost_values(&self, key: RowKey, document: &Document, entry: &Entry) -> Result<Json> {
         // Of two values with one name, the later counts.
         let mut data = Vec::new();
@@ -53,6 +74,7 @@ impl Describer<'_> {
         for cell in Columns::new(self.catalog, key.table.0).key(document) {
             data.push(self.value(key, cell.column, &cell.value));
         }
+        data.extend(self.generated_key(key, document));
         let mut lost = Vec::new();
         for cell in &entry.cells {
             let bytes = self.without_restored((key, document), cell)?;

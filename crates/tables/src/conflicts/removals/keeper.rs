@@ -133,7 +133,9 @@ impl<'a> Keeper<'a> {
             .iter()
             .filter(|it| it.generated.is_none())
         {
-            if self.removes(column) || key_cells.contains(&column.storage.cell) {
+            if (self.removes(column) || key_cells.contains(&column.storage.cell))
+                && self.may_leave_node(column, document)?
+            {
                 values.push((column.storage.cell, shown_value(column, document)));
             }
         }
@@ -200,12 +202,21 @@ impl<'a> Keeper<'a> {
         })
     }
 
+    /// Of a local row, a shelf takes only the values that were shared before its table became local.
+    fn may_leave_node(&self, column: &Column, row: &Document) -> Result<bool> {
+        match row.cell(column.storage.cell).filter(|_| row.is_local()) {
+            Some(cell) => self.may_be_peers(column, row, cell),
+            None => Ok(true),
+        }
+    }
+
     fn may_be_peers(&self, column: &Column, document: &Document, cell: &Cell) -> Result<bool> {
         if cell.erased || cell.version.time == FILLED_AT {
             return Ok(false);
         }
         let stored = &self.before.stored;
         let is_own = match self.remover {
+            _ if document.is_local() => Ok(true),
             Remover::Local(node) => stored.is_local_write(node, document, cell),
             Remover::Peer(node) => (stored.written_by(document, cell)).map(|it| it == Some(node)),
         };

@@ -1,6 +1,7 @@
 //! Values that a node may have written only to pass them on. Their cells name that node, and no longer whoever chose them.
 //!
-//! An update writes all the columns that are `together` with one that it changes, and an undo writes old values again.
+//! An update writes all the columns that are `together` with one that it changes, and an undo writes old values again. So does
+//! the call that makes a table local.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,8 @@ pub(super) struct PassedOn {
     undoers: BTreeSet<Version>,
     /// For each column, the time until which it may have been in a group. A policy leaves no trace of the one before it.
     grouped_until: BTreeMap<Oid, u64>,
+    /// The transaction that made the table local, if that was shared before.
+    made_local: Option<Version>,
 }
 
 impl PassedOn {
@@ -39,7 +42,11 @@ impl PassedOn {
             };
             grouped_until.insert(column.oid, until);
         }
+        let definition = (snapshot.document(stored::key(table.oid))).map_err(from_store)?;
+        let [created, made_local] = [stored::KIND, stored::IS_LOCAL]
+            .map(|cell| definition.cell(cell).map(|it| it.version.transaction()));
         Ok(Self {
+            made_local: made_local.filter(|_| made_local != created),
             undoers: undone::undoers(snapshot)?,
             grouped_until,
         })
@@ -47,9 +54,12 @@ impl PassedOn {
 
     /// Whether `cell`, in which `row` has its value of `column`, may be one.
     pub fn may_have(&self, column: &Column, row: &Document, cell: &Cell) -> bool {
+        let mut writes = cell.version.sources().map(Version::transaction);
+        if row.is_local() {
+            return writes.any(|it| Some(it) == self.made_local);
+        }
         let until = self.grouped_until.get(&column.oid);
         let may_be_grouped = until.is_some_and(|it| cell.version.time.micros <= *it);
-        let mut writes = cell.version.sources().map(Version::transaction);
         may_be_grouped && !cell.is_tally() && flaws::is_update(row, cell)
             || writes.any(|it| self.undoers.contains(&it))
     }

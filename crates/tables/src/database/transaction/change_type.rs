@@ -18,7 +18,7 @@ use crate::errors::vanished;
 use crate::read::set_aside::HiddenRows;
 use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::identity::stable_hash;
-use crate::schema::catalog::{Catalog, Column, Definition, Table};
+use crate::schema::catalog::{Catalog, Column, Definition, Oid, Table};
 use crate::schema::keys::Reference;
 use crate::schema::large::{ByteUse, Owner};
 use crate::schema::layout::{CellSource, Decoder};
@@ -47,11 +47,12 @@ enum Reliance<'a> {
 
 impl Transaction {
     /// Changes a column's type to `column.data_type`. Expressions that use the column must be defined
-    /// anew afterwards.
+    /// anew afterwards. The foreign keys that are `postponed` are not checked, since another of their columns changes next.
     pub fn change_column_type(
         &self,
         mut column: Column,
         using: Using,
+        postponed: &[Oid],
         context: &dyn Context,
     ) -> Result<()> {
         let (table, position) = self.lock_column(&column)?;
@@ -127,7 +128,7 @@ impl Transaction {
         if let Some(formula) = formula {
             self.fence_children(old, formula, context)?;
         }
-        self.validate_column(old, position, &NoSession)
+        self.validate_column(old, position, postponed, &NoSession)
     }
 
     /// Writes what `convert` makes of each row of `before`, where the column would not read that anyway.
@@ -170,7 +171,8 @@ impl Transaction {
                 .filter(|_| from == to)
                 .unwrap_or_default();
             // It was late for an earlier migration, and is listed only for as long as its cell stays as it is.
-            let is_listed = old_column.loses_part(&stored);
+            let is_listed = old_column.loses_part(&stored)
+                || from == to && old_column.is_late_for_earlier_cut_in(version)?;
             decoder.decode(id, version, &mut new_row)?;
             let reads_the_same = value.is_identical(&new_row[new_position])
                 && (!value.is_null() || has_value(new_column, &owner, version)?);
@@ -256,7 +258,11 @@ impl Transaction {
             }
             if let Some(bytes) = version.cell_value(cell)? {
                 let value = old.read(&version.owner(&table, id), &bytes, ByteUse::Always)?;
-                if value.is_none() || old.loses_part(&bytes) || old.is_behind_fence_in(version)? {
+                if value.is_none()
+                    || old.loses_part(&bytes)
+                    || old.is_late_for_earlier_cut_in(version)?
+                    || old.is_behind_fence_in(version)?
+                {
                     return Ok(());
                 }
                 conversions::push(changes, version, cell, (&table, &new), &row[position])?;

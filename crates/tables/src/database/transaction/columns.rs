@@ -7,8 +7,10 @@
 //!   and is listed. So only a node that has all of the table's rows may drop one.
 //! - Changes of type are in `change_type.rs`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use siding_store::ColumnId;
 use siding_values::{Context, Expr, Result, Volatility, bail, cell};
 
 use super::Transaction;
@@ -18,7 +20,9 @@ use super::define::lock_that_admits_readers;
 use crate::database::locks::{TableLock, Wait};
 use crate::errors::vanished;
 use crate::read::snapshot::Snapshot;
+use crate::schema::catalog::stored::{self, Cells};
 use crate::schema::catalog::{Catalog, Column, Definition, Fill, Oid, Storage, Table};
+use crate::schema::layout::CellSource;
 use crate::schema::{conversions, scopes};
 
 /// PostgreSQL's limit, which counts dropped columns too.
@@ -145,12 +149,69 @@ impl Transaction {
             .position_of(column.oid)
             .ok_or_else(|| vanished(column.oid))?;
         let copies = self.copies_before_drop(column.oid, table)?;
+        self.require_cells_in_copies(table, position, copies.clone())?;
         self.sweep_at_commit(
             table,
             &self.latest(),
             SweepKind::EraseDropped(position),
             copies,
         );
+        Ok(())
+    }
+
+    /// For the drop of a column that a row can have without writing it. Such a late row has no cell there to be listed for. So it
+    /// is listed if it has none in a column that was filled from this one, and the rows that were not late are given one.
+    fn require_cells_in_copies(
+        &self,
+        table: &Arc<Table>,
+        position: usize,
+        earlier: Option<EarlierCopies>,
+    ) -> Result<()> {
+        let (dropped, layout) = (&table.columns[position], &table.layout);
+        let has_unwritten_values = dropped.generated.is_some()
+            || dropped.storage.fill().is_some()
+            || layout.needs_cell[position]
+            || !layout.missing[position].is_null();
+        let is_shared = table.is_replicated() && self.is_shared(table.oid) && self.has_peers();
+        if !has_unwritten_values || !is_shared {
+            return Ok(());
+        }
+        let own = self.own_copies();
+        let copies = own.iter().chain(earlier.as_deref().unwrap_or_default());
+        let copies = copies.filter(|it| it.objects.contains(&dropped.oid));
+        let mut targets = BTreeSet::from_iter(copies.filter_map(|it| table.position_of(it.target)));
+        // Only in a column that was added does every insert write a cell, even for NULL.
+        targets.retain(|&it| {
+            let column = &table.columns[it];
+            let is_plain = column.storage.fill().is_none() && !column.has_been_sum();
+            it != position && column.storage.was_added && is_plain && !layout.needs_cell[it]
+        });
+        if targets.is_empty() {
+            return Ok(());
+        }
+
+        let latest = self.latest();
+        let late = self.writes_after_copy(table.oid, earlier, &latest.stored);
+        self.rewrite_rows(&latest, table, &[], |id, version, _, changes| {
+            for &target in &targets {
+                let (column, missing) = (&table.columns[target], &layout.missing[target]);
+                let cell = column.storage.cell;
+                if version.cell_value(cell)?.is_some() {
+                    continue;
+                }
+                if let Some(late) = &late
+                    && late.has_any(table.key(id), &version.seen()?, &[ColumnId::LOCATION])?
+                {
+                    continue;
+                }
+                conversions::push(changes, version, cell, (table, column), missing)?;
+            }
+            Ok(())
+        })?;
+        for target in targets {
+            let cells = Cells::from([(stored::REPLACES_UNWRITTEN, Vec::new())]);
+            self.stage(table.columns[target].oid, cells);
+        }
         Ok(())
     }
 

@@ -429,7 +429,7 @@ impl Transaction {
     }
 
     /// The copies that the transaction has made so far, of tables that peers can write. They lack what they have seen.
-    fn own_copies(&self) -> Vec<CopyRecord> {
+    pub(super) fn own_copies(&self) -> Vec<CopyRecord> {
         let state = self.state.lock();
         let copies = &state.copies;
         let traced = copies.copied.clone();

@@ -74,6 +74,7 @@ pub(crate) fn replace(
             && (BlobRef::decode(&bytes).is_some()
                 || history.masks(named, written, &column.data_type))
             && !column.loses_part(&bytes)
+            && !column.is_late_for_earlier_cut_in(row)?
             && has_value(column, owner, row)?
             && !column.is_behind_fence_in(row)?
         {

@@ -76,11 +76,12 @@ impl Transaction {
     }
 
     /// Checks all that depends on a column whose values have changed. If its type differs from `old` in more than a
-    /// modifier, CHECK constraints and expressions are left until they are defined anew.
+    /// modifier, CHECK constraints and expressions are left until they are defined anew. So are the foreign keys that are `postponed`.
     pub(super) fn validate_column(
         &self,
         old: &Column,
         position: usize,
+        postponed: &[Oid],
         context: &dyn Context,
     ) -> Result<()> {
         let catalog = self.catalog();
@@ -118,6 +119,7 @@ impl Transaction {
         });
         for link in own
             .chain(others)
+            .filter(|it| !postponed.contains(&it.oid))
             .filter_map(|constraint| catalog.link(constraint))
         {
             self.validate_constraint(&catalog, link.child, link.constraint.oid, context)?;
@@ -252,7 +254,8 @@ impl Transaction {
         Ok(())
     }
 
-    fn validate_constraint(
+    /// Checks the rows of `table` against its constraint `oid`.
+    pub fn validate_constraint(
         &self,
         catalog: &Catalog,
         table: &Arc<Table>,

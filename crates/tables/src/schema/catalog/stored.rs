@@ -64,7 +64,7 @@ pub(crate) const EARLIER_AUTHORS: ColumnId = ColumnId(24);
 pub(super) const FOLLOWS_BUILTIN: ColumnId = ColumnId(25);
 pub(super) const OF_FORMAT_2: ColumnId = ColumnId(26);
 pub(crate) const BODIES: ColumnId = ColumnId(27);
-const IS_LOCAL: ColumnId = ColumnId(28);
+pub(crate) const IS_LOCAL: ColumnId = ColumnId(28);
 const HAS_BEEN_SUM: ColumnId = ColumnId(29);
 pub(crate) const MERGE: ColumnId = ColumnId(30);
 pub(crate) const OF_FORMAT_4: ColumnId = ColumnId(31);
@@ -86,6 +86,8 @@ const SET_ASIDE: ColumnId = ColumnId(53);
 const RETENTION: ColumnId = ColumnId(70);
 /// The [author](siding_values::Author) of a CHECK that calls users' functions, or of a column's volatile first default.
 pub(crate) const AUTHOR: ColumnId = ColumnId(77);
+/// A column that has this cell [replaces another](Storage::replaces_unwritten). Releases before 0.8.0 pass over it.
+pub(crate) const REPLACES_UNWRITTEN: ColumnId = ColumnId(78);
 /// An index's operators of exclusion.
 const EXCLUSION: ColumnId = ColumnId(55);
 /// A function's [`Aggregation`].
@@ -550,7 +552,8 @@ pub(crate) fn decode(oid: Oid, cells: &Cells) -> Option<Definition> {
             if cells.contains_key(&HAS_BEEN_SUM) {
                 column.storage.sum = Some(SumCells::of(column));
             }
-            column.storage.retyped = members.count() > 1;
+            column.storage.replaces_unwritten = cells.contains_key(&REPLACES_UNWRITTEN);
+            column.storage.retyped = members.count() > 1 || column.storage.replaces_unwritten;
             let has_other_types = cells.range(FIRST_MEMBER..FIRST_CONVERSION).count() > 1;
             match cells.contains_key(&OF_FORMAT_2) {
                 true => column.storage.was_cast_in_format_2 = has_other_types,

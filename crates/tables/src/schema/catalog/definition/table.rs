@@ -192,7 +192,8 @@ pub(crate) struct Storage {
     #[serde(skip)]
     pub history: TypeHistory,
     /// Whether cells may have been written under another type: before a conversion, or by a node that
-    /// created the column at the same time.
+    /// created the column at the same time. Such a column can have late rows listed, so it is also set for one that
+    /// [replaces another](Self::replaces_unwritten).
     #[serde(skip)]
     pub retyped: bool,
     /// Whether two nodes created the column with different types, so that reading a cell may cast it.
@@ -204,6 +205,10 @@ pub(crate) struct Storage {
     /// Whether it was added after its table was created. Another node may have added it with a default.
     #[serde(skip)]
     pub was_added: bool,
+    /// Whether it was filled from a column that has been dropped, and that rows had without writing it. A row with no cell has
+    /// missed that copy.
+    #[serde(skip)]
+    pub replaces_unwritten: bool,
     /// Set if it is a sum or ever was, so that rows may have tallies.
     #[serde(skip)]
     pub sum: Option<SumCells>,
@@ -237,6 +242,7 @@ impl Storage {
             has_rival_type: false,
             was_cast_in_format_2: false,
             was_added: false,
+            replaces_unwritten: false,
             sum: None,
             byte_use: ByteUse::None,
         }
