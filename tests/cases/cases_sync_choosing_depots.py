@@ -3,7 +3,7 @@ import signal
 import time
 
 import steps_region
-from rig import Profile, answer, case, connect, expected_failure, now, until
+from rig import Profile, answer, case, connect, now, until
 from steps_crews import JOBS, fill
 from steps_region import head_office, regional, tablet_of
 from steps_sync import comes_to, founder, regional_depot
@@ -32,7 +32,6 @@ def scope_for_a_depot_with_a_visitor(f, delay):
     f.expect(sent < 2, f"proportion: a visitor that has written nothing uploaded {sent:.1f} MB over its radio, beside an idle backbone")
 
 
-@expected_failure
 @case("promise", "BRINK-7")
 def depot_gets_a_new_scope_over_the_backbone_if_the_holder_is_a_second_late(f):
     """REST-15. A depot is given the region of a visiting tablet. The head office, which has it too, is held up for one second."""
@@ -65,7 +64,6 @@ def one_depot_crawls(f, rtt_ms):
     f.note(f"{time.monotonic() - began:.0f} s; bytes down:", {name: link.stats()["down_delivered"] for name, link in tablet.links.items()})
 
 
-@expected_failure
 @case("stuck", "CREW-12")
 def tablet_leaves_a_crawling_depot_for_a_fast_one_that_is_60_ms_away(f):
     one_depot_crawls(f, 60)
@@ -100,7 +98,6 @@ def flapping_depot(f, has_other_depot):
     f.expect(is_here, f"resumes: after 100 s and {crossed} bytes, the tablet lacks a transaction of 0.8 MB; {answer(tablet, 'SELECT name, receiving_done, receiving_total FROM siding.peers')}")
 
 
-@expected_failure
 @case("stuck", "CREW-13")
 def download_goes_on_through_its_depots_outages_while_another_regions_depot_answers(f):
     flapping_depot(f, True)

@@ -58,6 +58,7 @@ pub use proto::parcel::MAX_PARCEL_BYTES;
 pub use reconcile::takeovers::PendingDrop;
 pub use replica::Replica;
 pub use replica::task::ApplyTask;
+pub use session::diversion::Diversion;
 pub use session::flush::Flush;
 pub use session::job::{Demand, Job};
 pub use session::questions::Ticket;

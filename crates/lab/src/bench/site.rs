@@ -583,13 +583,16 @@ pub(super) fn pin_depot(options: &Options, node: NodeBuilder, position: usize) -
 }
 
 /// Gives the tablet at this position on its host two cores that its `depots` do not have. They share if there are too few.
+///
+/// It has two even if the depots leave none. It would otherwise take a thread for each of the host's cores, and each row would cost it more.
 pub(super) fn pin_tablet(
     options: &Options,
     node: NodeBuilder,
     depots: usize,
     position: usize,
 ) -> NodeBuilder {
-    let first = depots * DEPOT_CORES;
+    let first = Some(depots * DEPOT_CORES).filter(|taken| taken + TABLET_CORES <= cores().len());
+    let first = first.unwrap_or(0);
     let own = (0..TABLET_CORES)
         .map(|core| first + (position * TABLET_CORES + core) % (cores().len() - first));
     pin(options, node, first + TABLET_CORES, own)

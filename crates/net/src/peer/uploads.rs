@@ -160,7 +160,7 @@ impl Node {
         }
         let peers = self.peers.lock();
         let greeting = peers.dials.iter().filter(|it| it.greeting);
-        let greeting = Vec::from_iter(greeting.filter_map(|it| it.node));
+        let greeting = Vec::from_iter(greeting.map(|it| it.node));
         let others = peers
             .kept_connections()
             .filter(|it| it.peer != connection.peer);
@@ -170,7 +170,8 @@ impl Node {
         let round_trip = connection.line.reading().round_trip;
         let is_courteous = connection.age() < COURTESY + COURTESY_ROUND_TRIPS * round_trip;
         let goes_first = |other: NodeId| self.is_preferred(other, connection.peer);
-        if is_courteous && greeting.into_iter().any(goes_first) {
+        // Who is at a new address is known only after its greeting.
+        if is_courteous && greeting.into_iter().any(|it| it.is_none_or(goes_first)) {
             return true;
         }
         let is_better = |other: &Connection| match other.line.reading().round_trip {

@@ -44,6 +44,9 @@ const FREE_BYTES_FOR_EACH_KEPT: u64 = 16;
 const LANES_MAX: usize = 512;
 const ROOM_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A relay with its frames.
+pub(crate) type OpenRelay = (Arc<Relay>, OpenFile);
+
 /// A batch that can be passed on. It outlives its transfer.
 pub(crate) struct Relay {
     /// These count up in the order in which the relays could be applied.

@@ -381,8 +381,8 @@ impl Manifest {
         let part = match (flags >> 8, flags & 255) {
             (0, _) => Part::Whole,
             (4, low) if low & 1 == 1 => Part::Whole,
-            (1, 0) => Part::Promise,
-            (2, 0 | 64) => Part::Step,
+            (1, 0 | 8) => Part::Promise,
+            (2, 0 | 8 | 64) => Part::Step,
             _ => return Err(BAD),
         };
         let mut scopes = |flag: u64| {

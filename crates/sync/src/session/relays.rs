@@ -8,7 +8,7 @@ use bytes::Bytes;
 use siding_store::{Error as StoreError, NodeId, ScopeSet, Seq, Snapshot, Store};
 
 use crate::error::Result;
-use crate::fanout::relay::{Relay, Relays};
+use crate::fanout::relay::{OpenRelay, Relay, Relays};
 use crate::proto::frame::Frame;
 use crate::proto::manifest::{Lane, Manifest, Span};
 use crate::reconcile::sets::is_within;
@@ -18,7 +18,7 @@ use crate::staging::positions::Positions;
 use crate::staging::retained::{Retained, Serial};
 
 /// A relay with its frames, and the spans of it that the peer has yet to be sent.
-pub(crate) type EarlyRelay = ((Arc<Relay>, OpenFile), Vec<Span>);
+pub(crate) type EarlyRelay = (OpenRelay, Vec<Span>);
 
 /// The relays that are for one peer, and are in no snapshot that it has been sent.
 #[derive(Default)]
@@ -106,11 +106,12 @@ impl RelayQueue {
         &mut self,
         store: &Store,
         sent: (&Snapshot, &ScopeSet),
+        is_due: fn(&Relay) -> bool,
     ) -> Result<Option<EarlyRelay>> {
         if self.waiting.is_empty() {
             self.passed_on.clear();
         }
-        let is_due = |relay: &Relay| relay.is_first_hand() && !relay.is_applied();
+        let is_due = |relay: &Relay| relay.is_first_hand() && is_due(relay);
         self.move_to(store, sent.0);
         let next = find_early(
             &self.waiting,
@@ -178,7 +179,7 @@ pub(crate) struct Replay {
 impl Replay {
     /// Of `relay`, only the `spans` are sent.
     pub(crate) fn new(
-        (relay, file): (Arc<Relay>, OpenFile),
+        (relay, file): OpenRelay,
         spans: &[Span],
         rows_sent: Arc<AtomicU64>,
     ) -> Box<Self> {

@@ -216,6 +216,8 @@ pub(crate) struct Timing {
     pub interval: Duration,
     /// Whether its connection has fallen silent.
     pub is_silent: bool,
+    /// Whether that has lasted while a depot has answered, so that any peer which offers the same rows takes over.
+    pub is_lost: bool,
     /// Whether its sender is a tablet that shares a local network with others, and so is busy with their rows too.
     pub is_in_crew: bool,
     /// How many races it has won, and until when it may drag on the strength of the last.
@@ -233,6 +235,7 @@ impl Timing {
             kept_at: None,
             interval: Duration::ZERO,
             is_silent: false,
+            is_lost: false,
             is_in_crew: false,
             races_won: 0,
             spared_until: None,
@@ -324,6 +327,8 @@ pub(crate) struct Transfer {
     pub only_frame: Option<Bytes>,
     /// Whether a session has its payload, to add a frame.
     pub is_lent: bool,
+    /// Whether all its frames have arrived, and were [diverted](crate::session::diversion).
+    pub is_queued: bool,
 
     /// How often a session has resumed it, and whether its sender may be able to again.
     pub attempt: u32,
@@ -388,6 +393,7 @@ impl Transfer {
             is_from_depot: false,
             visitors_scopes: None,
             is_lent: false,
+            is_queued: false,
             attempt: 0,
             is_overtaken: false,
             is_stranded: false,
@@ -438,7 +444,8 @@ impl Transfer {
 
     /// Whether all of it has come that way from a depot.
     pub(crate) fn is_passed_on_by_depot(&self) -> bool {
-        self.manifest.is_passed_on() && self.is_from_depot && self.has_last_frame
+        let is_all_here = self.has_last_frame || self.is_queued;
+        self.manifest.is_passed_on() && self.is_from_depot && is_all_here
     }
 
     pub(crate) fn state(&self) -> &TransferState {
@@ -799,6 +806,17 @@ impl Transfers {
         transfer.visitors_scopes.is_some()
             || transfer.loss.is_some()
             || self.waits_for_blobs(transfer)
+    }
+
+    /// Those that are queued, and that the batch of `manifest` may have to follow.
+    pub(crate) fn queued_before(&self, manifest: &Manifest) -> Vec<TransferHandle> {
+        let conditions = manifest.passed_on.iter().flat_map(|it| &it.conditions);
+        let lanes = manifest.spans.iter().map(|span| span.lane);
+        let lanes = Vec::from_iter(lanes.chain(conditions.map(|head| head.lane())));
+        let queued = self.iter().filter(|it| it.is_queued && it.is_receiving());
+        let earlier =
+            queued.filter(|it| lanes.iter().any(|lane| it.manifest.find(*lane).is_some()));
+        earlier.map(Transfer::handle).collect()
     }
 
     /// The sources of `transfer` that wait for large values.

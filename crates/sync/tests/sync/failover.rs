@@ -147,3 +147,50 @@ fn a_depot_that_was_given_up_syncs_again_when_it_is_back() {
     site.fleet.settle();
     assert!(site.fleet.agree(0, TABLET, "a") && site.fleet.status(site.links[0], 0).in_sync);
 }
+
+#[test]
+fn a_lost_depot_is_given_up_only_for_one_that_offers_the_same_rows() {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "all", "a"]);
+    fleet.insert(0, "a", ROWS as usize);
+    fleet.insert(1, "a", 100);
+    let flapping = fleet.connect(2, 0);
+    fleet.flights_until(|fleet| fleet.status(flapping, 0).rows_received >= ROWS / 2);
+    let (now, link) = (fleet.now, fleet.link(flapping));
+    link.exhaust(&Step::SENDING, now).unwrap();
+    link.is_silent = true;
+    link.ends[0].session.set_silent(true, now);
+    link.ends[0].session.note_lone_silence();
+    fleet.connect(2, 1);
+    fleet.settle();
+    assert_eq!(fleet.rows(2), 100);
+
+    let link = fleet.link(flapping);
+    link.is_silent = false;
+    link.ends[0].session.set_silent(false, now);
+    fleet.settle();
+    assert_eq!(fleet.rows(2), ROWS + 100);
+    assert_eq!(fleet.status(flapping, 1).rows_sent, ROWS);
+}
+
+#[test]
+fn a_depot_takes_from_another_depot_what_a_tablet_has_begun_to_upload() {
+    for scopes in ["all", "b"] {
+        let mut fleet = Fleet::new(Tuning::SMALL, &["all", scopes, "a"]);
+        fleet.insert(0, "a", ROWS as usize);
+        fleet.sync(2, 0);
+        if scopes != "all" {
+            fleet.set_scopes(1, "ab");
+            fleet.make_regional_depot(1);
+            (0..3).for_each(|node| fleet.inform(node));
+        }
+        let radio = fleet.connect(2, 1);
+        fleet.flights_until(|fleet| fleet.status(radio, 1).rows_received > 0);
+        (fleet.link(radio).ends[1].session).set_round_trip(Duration::from_millis(200));
+        fleet.link(radio).is_silent = true;
+        fleet.sync(1, 0);
+        assert_eq!(fleet.rows(1), ROWS);
+        fleet.link(radio).is_silent = false;
+        fleet.settle();
+        assert!(fleet.status(radio, 0).rows_sent < ROWS / 2 && fleet.status(radio, 0).in_sync);
+    }
+}

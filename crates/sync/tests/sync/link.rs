@@ -9,7 +9,7 @@ use bytes::Bytes;
 use siding_members::Level;
 use siding_sync::blobs::BlobChannel;
 use siding_sync::strict::{Channel, Participant, Request};
-use siding_sync::{Error, Job, Result, Session, Stream};
+use siding_sync::{Diversion, Error, Job, Result, Session, Stream};
 
 use crate::pooled_end::PooledEnd;
 
@@ -101,6 +101,10 @@ pub struct End {
     pub bulk: VecDeque<Bytes>,
     /// If there is one, frames go through it before they come to `bulk`.
     pub pooled: Option<PooledEnd>,
+    /// If it diverts frames: those that have arrived and are yet to be staged, batch by batch.
+    pub diverted: Option<Vec<VecDeque<(Diversion, Bytes)>>>,
+    /// Whether it starts no batch, as a tablet does not while it uploads to another depot.
+    pub awaits_turn: bool,
     pub channel: Arc<Channel>,
     keeper: Participant,
     strict: VecDeque<Bytes>,
@@ -128,6 +132,8 @@ impl End {
             control,
             bulk,
             pooled: None,
+            diverted: None,
+            awaits_turn: false,
             channel,
             keeper,
             strict,
@@ -141,6 +147,19 @@ impl End {
             control_bytes: 0,
             bulk_bytes: 0,
         }
+    }
+
+    /// Stages the next frame of the newest batch that has been diverted, if there is one.
+    pub fn stage_diverted(&mut self, now: Instant) -> Result<bool> {
+        let Some(batches) = &mut self.diverted else {
+            return Ok(false);
+        };
+        let Some((diversion, frame)) = batches.last_mut().and_then(VecDeque::pop_front) else {
+            return Ok(false);
+        };
+        batches.retain(|frames| !frames.is_empty());
+        self.session.receive_diverted(diversion, &frame, now)?;
+        Ok(true)
     }
 
     pub fn flush(&self) {
@@ -179,7 +198,7 @@ impl Link {
             Step::TakeJob => {
                 let pooled = sender.pooled.as_ref().map_or(0, PooledEnd::frames_on_way);
                 let has_room = sender.jobs.len() + pooled + sender.bulk.len() < AHEAD;
-                let Some(job) = has_room
+                let Some(job) = (has_room && !sender.awaits_turn)
                     .then(|| sender.session.next_bulk(now))
                     .transpose()?
                     .flatten()
@@ -212,10 +231,20 @@ impl Link {
                 let Some(frame) = sender.bulk.pop_front() else {
                     return match (&mut sender.pooled, &mut receiver.pooled) {
                         (Some(ours), Some(theirs)) => ours.step(theirs, &mut sender.bulk, now),
-                        _ => Ok(false),
+                        _ => receiver.stage_diverted(now),
                     };
                 };
                 sender.bulk_bytes += frame.len();
+                if let Some(batches) = &mut receiver.diverted
+                    && let Some(diversion) = receiver.session.divert_bulk(&frame)
+                {
+                    let is_open = |it: &VecDeque<(Diversion, _)>| !it[it.len() - 1].0.is_last();
+                    if !batches.last().is_some_and(is_open) {
+                        batches.push(VecDeque::new());
+                    }
+                    batches.last_mut().unwrap().push_back((diversion, frame));
+                    return Ok(true);
+                }
                 receiver.session.receive_bulk(&frame, now)?;
             }
             Step::SendStrict => {

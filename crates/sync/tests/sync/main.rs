@@ -26,6 +26,7 @@ mod releases;
 mod resuming;
 mod returning;
 mod rush;
+mod second_depot;
 mod settling;
 mod silence;
 mod simulation;

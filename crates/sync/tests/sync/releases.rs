@@ -19,8 +19,13 @@ impl Fleet {
 
     /// Has every node speak the first level, until it is upgraded. No link may have been made yet.
     pub fn run_first_level(&self) {
+        self.run_level(Level::FIRST);
+    }
+
+    /// The same for any level.
+    pub fn run_level(&self, level: Level) {
         let ids = self.nodes.keys().map(|node| self.id(*node));
-        self.levels.lock().extend(ids.map(|id| (id, Level::FIRST)));
+        self.levels.lock().extend(ids.map(|id| (id, level)));
     }
 
     pub fn upgrade(&mut self, node: usize) {

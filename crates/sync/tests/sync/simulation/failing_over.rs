@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use siding_members::Level;
 
 use super::{NODES, Simulation, run_these, seeds};
 use crate::link::Step;
@@ -17,6 +18,9 @@ impl Simulation {
     fn failing_over(seed: u64, is_traced: bool) -> Self {
         let mut simulation = Self::stepping(seed, is_traced);
         simulation.troubles.failovers = true;
+        if !seed.is_multiple_of(4) {
+            simulation.fleet.run_level(Level::THIRD);
+        }
         for node in simulation.fleet.nodes.values() {
             node.replica.set_alone(false);
         }
@@ -36,17 +40,40 @@ impl Simulation {
             }
         }
         let mut links = vec![self.connect_to(1, 0)];
+        for end in &mut self.fleet.link(links[0]).ends {
+            end.diverted = Some(Vec::new());
+        }
         if self.random.random_bool(0.3) {
             links.push(self.connect_to(tablets[0], tablets[1]));
         }
         let to_depots = [0, 1]
             .map(|depot| Vec::from_iter(tablets.iter().map(|it| self.connect_to(*it, depot))));
         links.extend(to_depots.iter().flatten());
+        // A tablet uploads to one depot at first, so the other may have its writes and not know that it has them too.
+        let waiting = to_depots[self.random.random_range(0..2)].clone();
+        let mut has_turn = self.random.random_bool(0.5);
+        let rate = *[0, 20, 1 << 20, 1 << 20].choose(&mut self.random).unwrap();
+        let round_trip = Duration::from_millis(*[0, 200].choose(&mut self.random).unwrap());
+        // Relays go early only while their merge waits.
+        let (is_rush, mut merging) = (self.random.random_bool(0.5), Vec::new());
         let (dying, mut has_died) = (&to_depots[self.random.random_range(0..2)], false);
-        for _ in 0..self.random.random_range(20..60) {
+        for _ in 0..self.random.random_range(20..60) * if is_rush { 2 } else { 1 } {
             self.fleet.pass(Duration::from_millis(20));
             let link = *links.choose(&mut self.random).unwrap();
+            for depot in [0, 1].into_iter().filter(|_| is_rush) {
+                let task = self.fleet.nodes[&depot]
+                    .replica
+                    .next_apply_task(self.fleet.now);
+                merging.extend(task.map(|task| (depot, task)));
+            }
+            has_turn |= has_died;
+            // With a rate, early relays go in convoys.
+            let depot = &self.fleet.link(link).ends[1].session;
+            depot.set_rate(rate, false);
+            depot.set_round_trip(round_trip);
+            self.fleet.link(link).ends[0].awaits_turn = !has_turn && waiting.contains(&link);
             self.work(link, &Step::SYNC);
+            self.fleet.link(link).ends[0].awaits_turn = false;
             let is_under_way = |link: &usize| {
                 let receiving = self.fleet.status(*link, 0).receiving;
                 receiving.is_some_and(|it| 0 < it.done && it.done < it.total)
@@ -56,6 +83,10 @@ impl Simulation {
                 BROKEN_OFF.fetch_add(1, Ordering::Relaxed);
                 self.set_silent(dying, true);
             }
+        }
+        for (depot, task) in merging {
+            let node = self.fleet.nodes.get_mut(&depot).unwrap();
+            node.publications.push(task);
         }
         if has_died && self.random.random_bool(0.5) {
             self.set_silent(dying, false);
