@@ -32,6 +32,7 @@ use crate::fleet::standing::Standing;
 use crate::greeting::Rejection;
 use crate::peer::backlogs::Backlogs;
 use crate::peer::connection::Connection;
+use crate::peer::diversions::WaitingRoom;
 use crate::peer::holders::Search;
 use crate::peer::partners::Candidate;
 use crate::peer::schedule::Schedule;
@@ -135,6 +136,7 @@ pub(crate) struct Node {
     pub decoders: Arc<Decoders>,
     /// Turns at judging callers' hellos.
     pub admissions: Arc<Semaphore>,
+    pub waiting_room: WaitingRoom,
     /// Why this node can never join, once that is known.
     pub failed_join: watch::Sender<Option<String>>,
     /// Why this node cannot sync until it is restarted, if something that it needs has died.
@@ -248,6 +250,7 @@ impl Node {
             encoders: Semaphore::new(store.options().threads),
             decoders,
             admissions: Arc::new(Semaphore::new(ADMISSIONS_MAX)),
+            waiting_room: WaitingRoom::new(store.options().cache_bytes),
             failed_join: watch::Sender::new(None),
             breakdown: watch::Sender::new(None),
             is_stopping: AtomicBool::new(false),

@@ -8,7 +8,7 @@ pub(crate) mod connection;
 pub(crate) mod detours;
 pub(crate) mod dialling;
 pub(crate) mod discovery;
-mod diversions;
+pub(crate) mod diversions;
 pub(crate) mod fallback;
 mod herald;
 pub(crate) mod holders;

@@ -6,34 +6,51 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use siding_platform::machine::LongSlices;
 use siding_sync::Diversion;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 
 use crate::node::Node;
 use crate::peer::connection::Connection;
 
-/// The connection reads no further while this much waits. It is about eight tablets' weeks, and so keeps as many cores busy.
-const WAITING_BYTES_MAX: u32 = 32 << 20;
-/// What a frame counts as however small it is, since each has a task.
-const LEAST_BYTES: u32 = 32 << 10;
-/// These rows are needed only if the other depot dies, so they yield for this long to those that tablets are waiting for.
-const COURTESY: Duration = Duration::from_secs(10);
+/// The frames that wait may take this share of the node's cache, and so many bytes at most. That is about 130 tablets' weeks.
+const CACHE_FOR_EACH_BYTE: usize = 16;
+const WAITING_BYTES_MAX: u32 = 512 << 20;
+/// What a frame counts as however small it is, since its batch has an open file.
+const LEAST_BYTES: u32 = 256 << 10;
+/// These rows are safe from the other depot's death already, so they yield to tablets' own frames for as long as a rush puts those off.
+const COURTESY: Duration = Duration::from_secs(20);
+
+/// The memory for all of a node's diverted frames. A connection reads no further while it is full.
+pub(crate) struct WaitingRoom {
+    bytes: u32,
+    free: Arc<Semaphore>,
+}
+
+impl WaitingRoom {
+    pub fn new(cache_bytes: usize) -> Self {
+        let bytes = u32::try_from(cache_bytes / CACHE_FOR_EACH_BYTE).unwrap_or(u32::MAX);
+        let bytes = bytes.clamp(LEAST_BYTES, WAITING_BYTES_MAX);
+        Self {
+            bytes,
+            free: Arc::new(Semaphore::new(bytes as usize)),
+        }
+    }
+
+    async fn admit(&self, frame: &[u8]) -> OwnedSemaphorePermit {
+        let bytes = u32::try_from(frame.len()).unwrap_or(u32::MAX);
+        let room = (self.free.clone()).acquire_many_owned(bytes.clamp(LEAST_BYTES, self.bytes));
+        room.await.expect("it is never closed")
+    }
+}
 
 /// One connection's diverted frames. They are staged even if it ends meanwhile.
+#[derive(Default)]
 pub(crate) struct Diversions {
-    room: Arc<Semaphore>,
     /// The task of the latest frame, unless that has ended its batch.
     latest: Option<JoinHandle<()>>,
 }
 
 impl Diversions {
-    pub fn new() -> Self {
-        Self {
-            room: Arc::new(Semaphore::new(WAITING_BYTES_MAX as usize)),
-            latest: None,
-        }
-    }
-
     /// Returns once `frame` has its place in the queue.
     pub async fn add(
         &mut self,
@@ -41,10 +58,7 @@ impl Diversions {
         diversion: Diversion,
         frame: Bytes,
     ) {
-        let bytes = u32::try_from(frame.len()).unwrap_or(u32::MAX);
-        let room =
-            (self.room.clone()).acquire_many_owned(bytes.clamp(LEAST_BYTES, WAITING_BYTES_MAX));
-        let room = room.await.expect("it is never closed");
+        let room = node.waiting_room.admit(&frame).await;
         let (node, connection) = (node.clone(), connection.clone());
         let (earlier, is_last) = (self.latest.take(), diversion.is_last());
         let due = Instant::now() + COURTESY;

@@ -308,7 +308,7 @@ pub(crate) struct Transfer {
     /// heads as `conditions`.
     pub after: Option<TransferId>,
     pub conditions: Arc<[Dependency]>,
-    /// For a part of a tablet's backlog, until a restart.
+    /// For a part of a tablet's backlog, or a batch that is passed on, until a restart.
     pub footing: Option<Arc<Footing>>,
     /// Those of its round until a restart, unless it is passed on.
     pub peer_heads: Option<Arc<PeerHeads>>,
