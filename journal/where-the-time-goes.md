@@ -142,3 +142,5 @@ With two cores the slowest takes 53 s, so the last 9 s to the target are the lin
 
 1. Where does `failover --week --weak` spend its time at full size, where it has never been run? One crew on one machine does not show what 75 tablets cost the surviving depot.
    That takes twelve machines of 8 cores: one for each depot, and one for each crew.
+2. What do the changes gain at full size, in that scenario and in `week-end --stall --weak`? The second takes eleven more machines, so that both can run at once.
+3. Is any of 3,000 tablets late in the wide `monday --weak --ageing`? That takes twenty, [as before](monday.md#what-one-machine-leaves-open).
