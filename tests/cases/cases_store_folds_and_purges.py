@@ -18,7 +18,6 @@ def notifications_of_a_lone_node(f, rows):
     f.expect(not heard, f"own-writes-are-silent: a node that has never had a peer announced {len(heard)} merges, into {set(heard)}")
 
 
-@expected_failure
 @case("promise", "STRATA-4")
 def fold_beside_a_nodes_own_commits_is_announced_as_a_merge(f):
     """One client of a lone node keeps updating 1,000 rows."""

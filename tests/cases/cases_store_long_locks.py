@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cases_store_stalls import Writer
-from rig import by_hand, case, connect, expected_failure, now
+from rig import by_hand, case, connect, now
 from steps_sizes import NOTES, TABLET_MB
 from steps_store import preloaded
 
@@ -28,7 +28,6 @@ def flag_on_wide_rows(f, short_rows):
     f.expect(slowest < took / 4, f"no-stall: a one-row insert into another table took {slowest:.1f} s of the update's {took:.1f}")
 
 
-@expected_failure
 @case("promise", "BRINK-4")
 def flag_on_few_wide_rows_stays_within_a_tablets_memory(f):
     """One statement sets a boolean in 500 rows that each have ten texts of 30 kB."""
@@ -65,7 +64,6 @@ def contested_row(f, policy):
         f.expect(writer.slowest() < 1, f"no-stall: on the {node.name}, a one-row insert into another table took {writer.slowest():.1f} s")
 
 
-@expected_failure
 @case("promise", "BRINK-8")
 def change_of_one_contested_row_stops_no_other_commit(f):
     """Six tablets fill in one form of 500 answers offline, on each of 18 days. One of them then moves that row, and deletes it."""
@@ -96,7 +94,6 @@ def commit_documents_beside_small_commits(f, short_rows):
     f.expect(slowest < max(1, took / 5), f"no-stall: a one-row insert into another table took {slowest:.1f} s of the commit's {took:.1f}")
 
 
-@expected_failure
 @by_hand("it times commits, so it needs a quiet machine")
 @case("promise", "CLASH-10")
 def commit_of_few_indexed_documents_stops_no_small_commit(f):
@@ -144,7 +141,6 @@ def commits_beside_vacuum_full(f, rows):
                              f"VACUUM FULL. Half took under {sorted(waits)[len(waits) // 2]:.3f} s")
 
 
-@expected_failure
 @case("stuck", "STRATA-7")
 def commits_of_some_size_wait_for_the_end_of_vacuum_full(f):
     """A client inserts 600 rows at a time, while VACUUM FULL rewrites another table for 25 s."""

@@ -383,10 +383,9 @@ impl Document {
             self.drop_old_marks();
             return self.all_cells().next().is_some();
         }
-        let mut has_changed = false;
-        for cell in other.cells {
-            has_changed |= join_cell(&mut self.cells, &mut self.rivals, cell);
-        }
+        let mut has_changed = rivals::join_each(&mut self.rivals, other.cells, |rivals, cell| {
+            join_cell(&mut self.cells, rivals, cell)
+        });
         for cell in other.unproven {
             has_changed |= join_cell(&mut self.unproven, &mut self.rivals, cell);
         }
@@ -435,16 +434,14 @@ impl Document {
     }
 
     fn join_rivals(&mut self, rivals: Vec<Cell>) -> bool {
-        let mut has_changed = false;
-        for cell in rivals {
+        rivals::join_each(&mut self.rivals, rivals, |rivals, cell| {
             let winners = if cells_in(&self.unproven, cell.scope).is_empty() {
                 &mut self.cells
             } else {
                 &mut self.unproven
             };
-            has_changed |= join_cell(winners, &mut self.rivals, cell);
-        }
-        has_changed
+            join_cell(winners, rivals, cell)
+        })
     }
 
     #[inline]
@@ -770,14 +767,14 @@ impl Document {
     /// The scopes of the proven fragments and of the rivals, some more than once.
     #[inline]
     pub fn scopes(&self) -> impl Iterator<Item = ScopeId> {
-        let rivals = self.rivals.chunk_by(|one, next| one.scope == next.scope);
+        let rivals = by_scope(&self.rivals);
         self.fragments().chain(rivals).map(|cells| cells[0].scope)
     }
 
     /// The winners of each scope. No fragment is empty.
     #[inline]
     pub fn fragments(&self) -> impl Iterator<Item = &[Cell]> {
-        self.cells.chunk_by(|left, right| left.scope == right.scope)
+        by_scope(&self.cells)
     }
 
     #[inline]
@@ -980,6 +977,20 @@ fn add_differences<K: Ord>(
     }
 }
 
+/// Cuts the ordered `cells` into those of each scope, and looks at only a few of them.
+#[inline]
+fn by_scope(mut cells: &[Cell]) -> impl Iterator<Item = &[Cell]> + Clone {
+    std::iter::from_fn(move || {
+        let (scope, last) = (cells.first()?.scope, cells.last()?.scope);
+        let len = if scope == last {
+            cells.len()
+        } else {
+            cells.partition_point(|cell| cell.scope == scope)
+        };
+        cells.split_off(..len)
+    })
+}
+
 /// The part of the ordered `cells` that is in `scope`.
 #[inline]
 fn cells_in(cells: &[Cell], scope: ScopeId) -> &[Cell] {
@@ -1026,6 +1037,15 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn the_cells_of_one_column_are_found_without_a_scan(row in documents()) {
+            for column in row.all_cells().map(|it| it.column) {
+                let is_there = |it: &&Cell| it.column == column;
+                prop_assert!(row.all_cells_of(column).eq(row.all_cells().filter(is_there)));
+                prop_assert!(row.proven_cells_of(column).eq(row.proven_cells().filter(is_there)));
+            }
+        }
+
         #[test]
         fn the_order_of_merges_does_not_matter(a in documents(), b in documents(), c in documents()) {
             prop_assert_eq!(joined(&a, &b), joined(&b, &a));

@@ -183,22 +183,25 @@ pub fn marks_of_values_left_behind(stored: &Document, change: &Document) -> Vec<
     if !has_moved || !(has_dropped(stored) || has_dropped(change)) {
         return Vec::new();
     }
-    let cells = Vec::from_iter(stored.proven_cells().chain(change.proven_cells()));
+    let cells_of = |column| {
+        stored
+            .proven_cells_of(column)
+            .chain(change.proven_cells_of(column))
+    };
     let is_dropped =
         |cell: &Cell| stored.drops_mark(cell.scope, cell) || change.drops_mark(cell.scope, cell);
-    let (dropped, kept): (Vec<&Cell>, Vec<&Cell>) = cells.iter().partition(|it| is_dropped(it));
-    let ends = |cell: &Cell, value: &Cell| {
-        cell.column == value.column && cell.compare_edits(value).is_some_and(|it| it.is_gt())
-    };
+    let kept = |column| cells_of(column).filter(|it| !is_dropped(it));
+    let ends = |cell: &Cell, value: &Cell| cell.compare_edits(value).is_some_and(|it| it.is_gt());
     let is_needed = |mark: &&Cell| {
-        let mut values = kept.iter().filter(|it| it.is_edit_with_value());
+        let mut values = kept(mark.column).filter(|it| it.is_edit_with_value());
         values.any(|value| {
-            value.scope != mark.scope && ends(mark, value) && !kept.iter().any(|it| ends(it, value))
+            value.scope != mark.scope
+                && ends(mark, value)
+                && !kept(mark.column).any(|it| ends(it, value))
         })
     };
-    let marks = dropped
-        .into_iter()
-        .filter(|it| it.role() == Some(Role::Mark));
+    let cells = stored.proven_cells().chain(change.proven_cells());
+    let marks = cells.filter(|it| it.role() == Some(Role::Mark) && is_dropped(it));
     let needed = marks.filter(is_needed);
     needed.map(|mark| renewed(mark, stored, change)).collect()
 }
@@ -361,9 +364,8 @@ fn has_trace_of(row: &Document, stub: &Cell) -> bool {
                 .proven_cells()
                 .any(|it| it.is_edit_with_value() && is_its_conversion(it))
     };
-    row.all_cells().any(|cell| {
-        cell.column == stub.column && cell.compare_edits(stub).is_some() && !may_be_repairs(cell)
-    })
+    row.all_cells_of(stub.column)
+        .any(|cell| cell.compare_edits(stub).is_some() && !may_be_repairs(cell))
 }
 
 /// Erasures of the edits in `change` that a dropped mark of `stored` had ended. `has_had` tells the cells that this node's
@@ -411,9 +413,11 @@ pub fn erasures_of_moved<E>(
             if copy.was_edited_in(row, origin)
                 && !copy.is_tally()
                 && is_beaten(copy, stored.cell(copy.column))
-                && !stored.all_cells().any(|it| it.is_form_of(copy))
+                && !stored
+                    .all_cells_of(copy.column)
+                    .any(|it| it.is_form_of(copy))
                 && !stored.has_ended(copy)
-                && change.all_cells().all(is_mere_copy)
+                && change.all_cells_of(copy.column).all(is_mere_copy)
                 && has_had_in(origin, copy.version)?
             {
                 erasures.push(copy.erasure(copy.scope, &[]));

@@ -17,6 +17,7 @@
 //! then        announce it                              Shared::announce
 //! ```
 
+mod budget;
 pub(crate) mod chunk_merger;
 mod derivation;
 pub(crate) mod group;
@@ -26,7 +27,7 @@ pub(crate) mod merge;
 pub(crate) mod pipeline;
 pub(crate) mod placer;
 pub(crate) mod positions;
-mod rehearsal;
+pub(crate) mod rehearsal;
 pub(crate) mod revisits;
 pub(crate) mod rewrite;
 mod round;

@@ -12,9 +12,12 @@ use smallvec::SmallVec;
 
 use crate::document::edit::{Edit, Role};
 use crate::document::seen::SeenWrites;
-use crate::document::{Cell, CellValue, Document, Item, find};
+use crate::document::{Cell, CellValue, Document, Item, by_scope, cells_in, find};
 use crate::ids::{ColumnId, ScopeId, WriterId};
 use crate::stamp::Version;
+
+/// To insert so many cells into a list one by one is no slower than to copy the list.
+const FEW_CELLS: usize = if cfg!(test) { 1 } else { 8 };
 
 /// The edits that can end each other: those of one author in one column of one fragment.
 type Series = (ScopeId, ColumnId, WriterId);
@@ -35,6 +38,33 @@ pub(crate) fn order(cell: &Cell) -> (Series, u32) {
 #[inline]
 pub(crate) fn join(rivals: &mut Vec<Cell>, cell: Cell) -> bool {
     join_by(rivals, cell, series)
+}
+
+/// Has `join` add each of `cells` to the ordered `rivals`, and tells whether it did for any. It is shown only the rivals up to
+/// the cell's own column. So if the cells are in order too, each goes in near the end, and few others have to be moved.
+#[inline]
+pub(crate) fn join_each(
+    rivals: &mut Vec<Cell>,
+    cells: Vec<Cell>,
+    mut join: impl FnMut(&mut Vec<Cell>, Cell) -> bool,
+) -> bool {
+    let mut has_changed = false;
+    if cells.len().min(rivals.len()) <= FEW_CELLS {
+        for cell in cells {
+            has_changed |= join(rivals, cell);
+        }
+        return has_changed;
+    }
+    let room = Vec::with_capacity(rivals.len() + cells.len());
+    let mut later = std::mem::replace(rivals, room).into_iter().peekable();
+    for cell in cells {
+        while let Some(rival) = later.next_if(|it| it.slot() <= cell.slot()) {
+            rivals.push(rival);
+        }
+        has_changed |= join(rivals, cell);
+    }
+    rivals.extend(later);
+    has_changed
 }
 
 /// Removes those of the ordered `rivals` that `winner` ends.
@@ -78,7 +108,28 @@ fn ended_by<T: Borrow<Cell>>(
     Some(ended)
 }
 
+/// The part of the ordered `rivals` that is in one column of one fragment.
+fn in_slot(rivals: &[Cell], slot: (ScopeId, ColumnId)) -> &[Cell] {
+    let rest = &rivals[rivals.partition_point(|it| it.slot() < slot)..];
+    &rest[..rest.partition_point(|it| it.slot() == slot)]
+}
+
 impl Document {
+    /// Those of the [proven cells](Self::proven_cells) that are in `column`, in the same order.
+    pub fn proven_cells_of(&self, column: ColumnId) -> impl Iterator<Item = &Cell> + Clone {
+        let winners = by_scope(&self.cells).filter_map(move |it| find(it, column));
+        let fragments = by_scope(&self.rivals);
+        let proven = fragments.filter(|it| cells_in(&self.unproven, it[0].scope).is_empty());
+        winners.chain(proven.flat_map(move |it| in_slot(it, (it[0].scope, column))))
+    }
+
+    /// The same for [all cells](Self::all_cells).
+    pub fn all_cells_of(&self, column: ColumnId) -> impl Iterator<Item = &Cell> + Clone {
+        let fragments = by_scope(&self.cells).chain(by_scope(&self.unproven));
+        let winners = fragments.filter_map(move |it| find(it, column));
+        winners.chain(by_scope(&self.rivals).flat_map(move |it| in_slot(it, (it[0].scope, column))))
+    }
+
     /// The edits and marks of all proven fragments that no cell of any of them ends, each once.
     pub fn standing_edits(&self) -> SmallVec<[&Cell; 8]> {
         let winners = self.cells().iter().filter(|cell| cell.edit.is_some());
@@ -151,10 +202,9 @@ impl Document {
     #[inline]
     pub fn is_news_in(&self, scope: ScopeId, cell: &Cell) -> bool {
         let winner = find(self.fragment(scope), cell.column);
-        let stands_for_it = |known: &Cell| {
-            known.column == cell.column && known.compare_edits(cell).is_some_and(|it| it.is_ge())
-        };
-        let mut known = self.rivals_in(scope).iter().chain(winner);
+        let stands_for_it = |known: &Cell| known.compare_edits(cell).is_some_and(|it| it.is_ge());
+        let rivals = in_slot(&self.rivals, (scope, cell.column));
+        let mut known = rivals.iter().chain(winner);
         (cell.may_win() && winner.is_none_or(|winner| cell.compare_writes(winner).is_gt()))
             || (cell.edit.is_some() && !known.any(stands_for_it))
     }
@@ -227,7 +277,7 @@ impl Document {
     }
 
     fn stubs_of(&self, edit: &Cell) -> impl Iterator<Item = &Cell> {
-        self.proven_cells()
+        self.proven_cells_of(edit.column)
             .filter(|it| it.role() == Some(Role::Archived) && it.is_form_of(edit))
     }
 
@@ -237,8 +287,8 @@ impl Document {
             return false;
         };
         let ends = |it: Edit| it.contains(edit) && (it.role == Role::Mark || !edit.contains(it));
-        let cells = self.proven_cells();
-        let mut edits = cells.filter_map(|it| it.edit.filter(|_| it.column == archived.column));
+        let mut cells = self.proven_cells_of(archived.column);
+        let mut edits = cells.clone().filter_map(|it| it.edit);
         // A delete erases the value that it shows, and that erasure gives way to the stub.
         let seen = SeenWrites::of(self.value(ColumnId::DELETED).unwrap_or_default());
         let was_seen = |cell: &Cell| seen.contains(cell);
@@ -246,9 +296,8 @@ impl Document {
         // Once the stub has been dropped, the erasure stays.
         let is_erased_by_delete = |cell: &Cell| {
             let delete = self.cell_in(cell.scope, ColumnId::DELETED);
-            let is_same = |it: Edit| it.contains(edit) && cell.column == archived.column;
             cell.erased
-                && cell.edit.is_some_and(is_same)
+                && cell.edit.is_some_and(|it| it.contains(edit))
                 && delete.is_some_and(|it| it.place == cell.place)
         };
         edits.any(ends)
@@ -256,7 +305,7 @@ impl Document {
                 && was_seen(archived)
                 && match self.stubs_of(archived).next() {
                     Some(_) => self.stubs_of(archived).any(|stub| !was_seen(stub)),
-                    None => self.proven_cells().any(is_erased_by_delete),
+                    None => cells.any(is_erased_by_delete),
                 })
     }
 
@@ -269,9 +318,8 @@ impl Document {
     /// Whether a cell of any proven fragment ends `edit`, other than a copy of it.
     #[inline]
     pub fn has_ended(&self, edit: &Cell) -> bool {
-        self.proven_cells().any(|cell| {
-            cell.column == edit.column
-                && cell.compare_edits(edit).is_some_and(|it| it.is_gt())
+        self.proven_cells_of(edit.column).any(|cell| {
+            cell.compare_edits(edit).is_some_and(|it| it.is_gt())
                 && self.counts_in_other_fragments(cell)
         })
     }

@@ -72,7 +72,11 @@ pub struct Proposal {
     pub(crate) size: Size,
     pub(crate) changes_schema: bool,
     pub(crate) terms: Terms,
+    /// The rows of a small one, which end with those of `unsigned`. Only these have their version.
     pub(crate) listed: ChangeList,
+    /// What it takes to give a small one another version.
+    pub(crate) unsigned: ChangeList,
+    pub(crate) replaces: u64,
     pub(crate) runs: Vec<Run>,
     pub(crate) references: References,
 }
@@ -91,7 +95,7 @@ impl Proposal {
         };
         self.listed
             .iter()
-            .try_for_each(|(key, change)| visit(*key, change))?;
+            .try_for_each(|(key, change)| visit(*key, &self.terms.stamped(change)))?;
         for chunk in Chunk::cut(Merge::new(&self.runs, &[], None)?) {
             for row in chunk?.rows() {
                 let (key, mut change) = row?;

@@ -111,7 +111,7 @@ impl<'a> Editor<'a> {
         // which only a stub is left, or not even that.
         let dropped = self.seen.last_dropped_number();
         let (mut last_used, mut last_kept) = (dropped, dropped);
-        for old in self.seen.all_cells().filter(|it| it.column == cell.column) {
+        for old in self.seen.all_cells_of(cell.column) {
             let Some(number) = self.own_number(old) else {
                 continue;
             };

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use siding_blobs::BlobPin;
-use siding_crdt::{Dependency, Origin, ScopeId, ScopeSet, Version, VersionVector};
+use siding_crdt::{Dependency, Document, Origin, ScopeId, ScopeSet, Version, VersionVector};
 use siding_disk::{Error, Result};
 
+use crate::input::changes::stamp;
 use crate::input::undecided::Ticket;
 use crate::keys::Sink;
 use crate::read::snapshot::Snapshot;
@@ -117,6 +118,15 @@ impl Terms {
             Source::Local { version, .. } if self.is_clients() => Some(version.transaction()),
             _ => None,
         }
+    }
+
+    /// One of its changes, with the version of the transaction if that is local.
+    pub(crate) fn stamped(&self, change: &Document) -> Document {
+        let mut change = change.clone();
+        if let Source::Local { version, .. } = self.source {
+            stamp(&mut change, version);
+        }
+        change
     }
 
     /// A local commit has checked its constraints itself, so it needs notes only if a merge has landed since.

@@ -21,6 +21,7 @@
 
 use std::collections::BTreeSet;
 
+use siding_crdt::document::find;
 use siding_crdt::document::location::{RANK_STEP_LEN, is_drag, is_location_in};
 use siding_crdt::provenance::{Mover, needs_no_link, unsigned_link};
 use siding_crdt::rootless::take_back;
@@ -275,8 +276,8 @@ fn values_replaced_by_move(document: &Document, home: ScopeId) -> Vec<&Cell> {
         return replaced;
     }
     for new in document.fragment(home).iter().filter(is_new) {
-        let is_older = |old: &&Cell| old.column == new.column && old.scope != home && !is_new(old);
-        let older = document.cells().iter().filter(is_older);
+        let older = document.fragments().filter_map(|it| find(it, new.column));
+        let older = older.filter(|old| old.scope != home && !is_new(old));
         let newest = older.max_by(|one, other| one.compare_writes(other));
         replaced.extend(newest.filter(|cell| cell.column.is_user()));
     }
@@ -527,7 +528,7 @@ fn sources_of(now: &Snapshot, document: &Document, cell: &Cell) -> Result<Source
     {
         return Ok(Sources::from_slice(&[(delete.scope, delete.place)]));
     }
-    for other in document.proven_cells().filter(is_alike) {
+    for other in document.proven_cells_of(cell.column).filter(is_alike) {
         if other.place.writer == other.version.author {
             sources.push((other.scope, other.place));
         }
@@ -546,7 +547,7 @@ fn sources_of(now: &Snapshot, document: &Document, cell: &Cell) -> Result<Source
     // A conversion or a settled write has no author's place, and may have begun in any of its scopes.
     if sources.is_empty() {
         sources.push((cell.scope, cell.place));
-        for other in document.proven_cells().filter(is_alike) {
+        for other in document.proven_cells_of(cell.column).filter(is_alike) {
             sources.push((other.scope, Dot::PENDING));
         }
     }

@@ -106,6 +106,8 @@ pub(crate) struct Engine {
     pub(crate) last_layer_at: Mutex<Option<Instant>>,
     /// Locked throughout a step of a rewrite, and before the commit lock.
     pub(crate) passes: Mutex<Passes>,
+    /// Held by the thread that has [reserved](Passes::reserve_all) a pass, and taken before `passes`.
+    pub(crate) whole_pass: Mutex<()>,
     pub(crate) parking: Parking,
     pub(crate) backlog: Backlog,
     pub(crate) loose_filters: LooseFilters,
@@ -260,6 +262,7 @@ impl Engine {
             failed_files: FailedFiles::default(),
             last_layer_at: Mutex::default(),
             passes: Mutex::default(),
+            whole_pass: Mutex::default(),
             parking: Parking::default(),
             backlog: Backlog::default(),
             loose_filters: LooseFilters::default(),

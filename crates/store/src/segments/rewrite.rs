@@ -42,15 +42,21 @@ const END: &[u8] = &[keys::DOCUMENT + 1];
 /// The ranks of the layers that are to become one.
 pub(crate) type Pass = RangeInclusive<u64>;
 
-/// The passes that have begun. Each lies above the one before, and is finished first.
 #[derive(Default)]
-pub(crate) struct Passes(Vec<Pass>);
+pub(crate) struct Passes {
+    /// Each lies above the one before, and is finished first.
+    begun: Vec<Pass>,
+    /// One thread takes all the steps of this, with no lock. The others keep to the layers above it.
+    reserved: Option<Pass>,
+}
 
 impl Passes {
     /// The pass that should take the next step, if any is due. While the node `is_busy`, fewer are.
     pub(crate) fn due(&self, layers: &Layers, is_busy: bool) -> Option<Pass> {
+        let is_reserved = |it: &[Segment]| self.reserved.iter().any(|pass| rank(it) <= *pass.end());
         let layers = layers.layers();
-        let Some(current) = self.0.last() else {
+        let layers = &layers[layers.partition_point(|it| is_reserved(it))..];
+        let Some(current) = self.begun.last() else {
             return cut_short(layers).or_else(|| worth_rewriting(layers, is_busy));
         };
         let above = &layers[layers.partition_point(|it| rank(it) <= *current.end())..];
@@ -61,9 +67,23 @@ impl Passes {
 
     /// Takes in that `pass`, which was [due](Self::due), has taken a step or found none to take.
     pub(crate) fn note(&mut self, pass: Pass, is_over: bool) {
-        self.0.pop_if(|last| *last == pass);
+        self.begun.pop_if(|last| *last == pass);
         if !is_over {
-            self.0.push(pass);
+            self.begun.push(pass);
+        }
+    }
+
+    /// Leaves all of `layers` to the caller, as one pass that takes in those which have begun.
+    pub(crate) fn reserve_all(&mut self, layers: &Layers) -> Option<Pass> {
+        self.begun.clear();
+        self.reserved = pass_over(layers.layers());
+        self.reserved.clone()
+    }
+
+    /// Ends the reservation. Others finish the pass unless it `is_over`.
+    pub(crate) fn release(&mut self, is_over: bool) {
+        if let Some(pass) = self.reserved.take().filter(|_| !is_over) {
+            self.begun.insert(0, pass);
         }
     }
 }
@@ -73,7 +93,7 @@ fn rank(layer: &[Segment]) -> u64 {
 }
 
 /// The pass that takes all of `layers`.
-pub(crate) fn pass_over(layers: &[Vec<Segment>]) -> Option<Pass> {
+fn pass_over(layers: &[Vec<Segment>]) -> Option<Pass> {
     Some(rank(layers.first()?)..=rank(layers.last()?))
 }
 

@@ -15,7 +15,9 @@ use crate::read::snapshot::Snapshot;
 use crate::shared::writers::Writers;
 use crate::size::Size;
 use crate::store::Store;
+use crate::write::group::Joined;
 use crate::write::merge::Publisher;
+use crate::write::rehearsal::Rehearsal;
 
 impl Store {
     /// Starts a transaction's writes. `checked` is the oldest snapshot against which it checked a constraint.
@@ -50,7 +52,7 @@ impl Store {
         let is_clients = draft.is_gated && !draft.scopes.is_empty();
         let _admitted = is_clients.then(|| self.intake.admit()).transpose()?;
         let Some(gate) = gate.filter(|_| is_clients) else {
-            return self.decide(self.propose(draft)?);
+            return self.write(self.give_version(draft)?, true);
         };
 
         let has_tallies = draft.has_tallies;
@@ -69,6 +71,17 @@ impl Store {
 
     /// The first half of [`Store::commit`], which gives the transaction its version and writes nothing.
     pub fn propose(&self, draft: WriteSet) -> Result<Proposal> {
+        let mut proposal = self.give_version(draft)?;
+        // Its version names the writer of its size, and cannot change once a peer has a copy.
+        if proposal.size == Size::Small
+            && Rehearsal::run(&self.shared, &proposal.listed, &proposal.terms, None)?.is_none()
+        {
+            self.make_medium(&mut proposal)?;
+        }
+        Ok(proposal)
+    }
+
+    fn give_version(&self, draft: WriteSet) -> Result<Proposal> {
         let mut size = draft.size()?;
         let mut changes = draft.changes;
         if size != Size::Large {
@@ -76,21 +89,18 @@ impl Store {
         }
         let blob_pins = draft.blobs.install(self.blobs())?;
         let (version, ticket, writers) = self.new_version(size, draft.replaces);
-        self.sign_catalog_rows(draft.unsigned, version, &mut changes)?;
+        self.sign_catalog_rows(&draft.unsigned, version, &mut changes)?;
         // The catalog rows may have been just too much for a group commit.
         if !changes.are_small() {
             size = size.max(Size::Medium);
         }
 
         let changes_schema = changes.touch_schema();
-        let (mut listed, runs) = if size == Size::Small {
+        let (listed, runs) = if size == Size::Small {
             (changes.into_list(), Vec::new())
         } else {
             (Vec::new(), changes.into_runs()?)
         };
-        for (_, change) in &mut listed {
-            stamp(change, version);
-        }
         let footprint = draft.footprint.filter(|_| !draft.scopes.is_empty());
         let footprint = footprint.map(|footprint| footprint.finish(draft.cells));
         if let Some(footprint) = &footprint {
@@ -124,37 +134,77 @@ impl Store {
                 ..Terms::default()
             },
             listed,
+            unsigned: draft.unsigned,
+            replaces: draft.replaces,
             runs,
             references: draft.references,
         })
     }
 
+    /// Makes a medium commit, with a new version, of a small one that has proved too costly for a group.
+    fn make_medium(&self, proposal: &mut Proposal) -> Result<()> {
+        let (new_version, new_ticket, writers) = self.new_version(Size::Medium, proposal.replaces);
+        let mut listed = std::mem::take(&mut proposal.listed);
+        listed.truncate(listed.len() - proposal.unsigned.len());
+        let mut changes = Changes::new(&self.shared);
+        for (key, change) in listed {
+            changes.add(key, change)?;
+        }
+        self.sign_catalog_rows(&proposal.unsigned, new_version, &mut changes)?;
+        proposal.runs = changes.into_runs()?;
+        assert!(!proposal.runs.is_empty(), "only rows have a cost");
+        (proposal.size, proposal.version) = (Size::Medium, new_version);
+        let Source::Local {
+            version,
+            proposer,
+            ticket,
+            ..
+        } = &mut proposal.terms.source
+        else {
+            unreachable!("a proposal is local");
+        };
+        (*version, *ticket) = (new_version, new_ticket);
+        *proposer = writers.origin(Size::Medium);
+        Ok(())
+    }
+
     /// The second half of [`Store::commit`], which writes the transaction.
     pub fn decide(&self, proposal: Proposal) -> Result<Receipt> {
-        let Proposal {
-            terms,
-            runs,
-            size,
-            mut references,
-            ..
-        } = proposal;
+        self.write(proposal, false)
+    }
+
+    /// Writes a proposal. One that `is_unseen` by anybody else may still get another size and version.
+    fn write(&self, mut proposal: Proposal, is_unseen: bool) -> Result<Receipt> {
+        let mut references = std::mem::take(&mut proposal.references);
         if !references.ids.is_empty() {
             references.commit = Some(self.last_commit() + 1);
         }
-        let receipt = if runs.is_empty() {
-            self.queue.commit(&self.pipeline, proposal.listed, terms)?
+        if proposal.runs.is_empty() {
+            let commit = (proposal.listed, proposal.terms);
+            match self.queue.write(&self.pipeline, commit, is_unseen)? {
+                Joined::Written(receipt) => {
+                    self.blobs().announce(references);
+                    return Ok(receipt);
+                }
+                Joined::TooCostly(request) => {
+                    (proposal.listed, proposal.terms) = (request.changes, request.terms);
+                    self.make_medium(&mut proposal)?;
+                }
+            }
+        }
+        let Proposal {
+            terms, runs, size, ..
+        } = proposal;
+        self.make_room_for_layer();
+        let mut publisher = if proposal.changes_schema && size == Size::Medium {
+            Publisher::begin_passing_schema_commit(&self.pipeline)
         } else {
-            self.make_room_for_layer();
-            let mut publisher = if proposal.changes_schema && size == Size::Medium {
-                Publisher::begin_passing_schema_commit(&self.pipeline)
-            } else {
-                Publisher::begin(&self.pipeline, size)
-            };
-            publisher.expect_commit(&terms)?;
-            publisher.merge(&runs, proposal.version)?;
-            drop(runs);
-            publisher.finish(terms, |_, _| Ok(()))?
+            Publisher::begin(&self.pipeline, size)
         };
+        publisher.expect_commit(&terms)?;
+        publisher.merge(&runs, proposal.version)?;
+        drop(runs);
+        let receipt = publisher.finish(terms, |_, _| Ok(()))?;
         self.blobs().announce(references);
         Ok(receipt)
     }
@@ -192,11 +242,11 @@ impl Store {
 
     fn sign_catalog_rows(
         &self,
-        rows: ChangeList,
+        rows: &ChangeList,
         version: Version,
         changes: &mut Changes,
     ) -> Result<()> {
-        for (key, mut change) in rows {
+        for (key, mut change) in rows.iter().cloned() {
             stamp(&mut change, version);
             for cell in change.cells_mut() {
                 if cell.seal.is_none() {

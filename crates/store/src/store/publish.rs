@@ -18,6 +18,7 @@ use crate::size::Size;
 use crate::sort::run::Run;
 use crate::store::Store;
 use crate::store::upkeep::Upkeep;
+use crate::write::group::Joined;
 use crate::write::head_start::HeadStart;
 use crate::write::merge::Publisher;
 use crate::write::revisits::{apply_live_sets, hide, rows_gone_to, show_again};
@@ -140,7 +141,9 @@ impl Store {
         if incoming.seems_small(self.shared.options.small_rows) {
             self.shared.brake.pass(&incoming.tables(), incoming.count);
             let rows = join_rows(incoming.changes.into_iter().flat_map(Changes::into_list));
-            let Some(too_large) = self.queue.merge(&self.pipeline, rows, incoming.terms)? else {
+            let merge = (rows, incoming.terms);
+            let Joined::TooCostly(too_large) = self.queue.write(&self.pipeline, merge, true)?
+            else {
                 return Ok(());
             };
             let mut changes = Changes::new(&self.shared);

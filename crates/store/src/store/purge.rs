@@ -52,6 +52,8 @@ impl Store {
         for _ in 0..2 {
             self.write_setting(keys::FLEET, &self.fleet().0)?;
         }
+        // Little is then left to flush while commits wait.
+        engine.flush()?;
         {
             let _lock = self.shared.commit_lock.lock();
             engine.flush()?;

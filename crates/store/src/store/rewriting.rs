@@ -8,7 +8,7 @@ use crate::moves::borders::MovedHeads;
 use crate::read::snapshot::Facts;
 use crate::rocks::engine::Writes;
 use crate::rocks::health::room_for;
-use crate::segments::rewrite::{BUSY_LAYERS, Pass, Passes, Step, pass_over};
+use crate::segments::rewrite::{BUSY_LAYERS, Pass, Step};
 use crate::shared::CommitLock;
 use crate::store::Store;
 
@@ -85,19 +85,22 @@ impl Store {
         if !self.fold_all_while(may_go_on)? {
             return Ok(false);
         }
-        let mut passes = engine.passes.lock();
-        if let Some(pass) = pass_over(engine.layers().layers()) {
-            // It takes in all that have begun.
-            *passes = Passes::default();
+        let _only_one = engine.whole_pass.lock();
+        let Some(pass) = (engine.passes.lock()).reserve_all(&engine.layers()) else {
+            return Ok(true);
+        };
+        let take_steps = || {
             while self.rewrite_step(&pass)? {
                 self.check_open()?;
                 if !may_go_on() {
-                    passes.note(pass, false);
                     return Ok(false);
                 }
             }
-        }
-        Ok(true)
+            Ok(true)
+        };
+        let is_over = take_steps();
+        engine.passes.lock().release(matches!(is_over, Ok(true)));
+        is_over
     }
 
     /// Bounds the number of layers, and on a tight disk their bytes, however fast they come. No turn or lock may be held.
@@ -122,7 +125,6 @@ impl Store {
         let may_rewrite = upper_bytes > 0
             && !engine.health.is_damaged()
             && room_for(&engine.folder.rows()).calls_for_rewrite(upper_bytes);
-        // A purge can hold the passes for minutes.
         if !may_rewrite || engine.passes.try_lock_for(STEP_PATIENCE).is_none() {
             return Ok(false);
         }
@@ -141,7 +143,7 @@ impl Store {
         Ok(true)
     }
 
-    /// False if `pass` is over. The caller has locked the passes, so no segment leaves the list meanwhile.
+    /// False if `pass` is over. The caller has locked the passes or reserved this one, so none of its segments leaves the list meanwhile.
     fn rewrite_step(&self, pass: &Pass) -> Result<bool> {
         let (shared, engine) = (&self.shared, &self.shared.engine);
         engine.check_writable()?;

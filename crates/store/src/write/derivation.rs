@@ -9,6 +9,7 @@ use siding_crdt::{Document, RowKey};
 use crate::keys::Sink;
 use crate::read::schema::{Derived, Notes, Schema};
 use crate::sort::run::{put_entry, read_entry};
+use crate::write::budget::KEY_COST;
 
 pub(crate) type Derivations = BTreeMap<RowKey, Derivation>;
 
@@ -23,15 +24,20 @@ pub(crate) struct Derivation {
 
 /// Changes to keys, in the order in which they were made.
 #[derive(Default)]
-struct Entries(Vec<u8>);
+struct Entries {
+    bytes: Vec<u8>,
+    count: usize,
+}
 
 impl Sink for Entries {
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        put_entry(&mut self.0, (key, Some(value)));
+        put_entry(&mut self.bytes, (key, Some(value)));
+        self.count += 1;
     }
 
     fn delete(&mut self, key: &[u8]) {
-        put_entry(&mut self.0, (key, None));
+        put_entry(&mut self.bytes, (key, None));
+        self.count += 1;
     }
 }
 
@@ -65,13 +71,15 @@ impl Derivation {
         self.old == *old && self.new.has_same_writes(new)
     }
 
-    pub(super) fn bytes(&self) -> usize {
-        self.entries.0.len() + self.notes.routine.len() + self.notes.urgent.len()
+    /// Of replaying it, as in `budget.rs`.
+    pub(super) fn cost(&self) -> usize {
+        let notes = self.notes.routine.len() + self.notes.urgent.len();
+        self.entries.bytes.len() + self.entries.count * KEY_COST + notes
     }
 
     /// Does to `out` what the schema did.
     pub(crate) fn replay(&self, out: &mut Derived<'_>) {
-        let mut reader = Reader(&self.entries.0);
+        let mut reader = Reader(&self.entries.bytes);
         while let Some((key, value)) = read_entry(&mut reader) {
             match value {
                 Some(value) => out.sink.put(key, value),

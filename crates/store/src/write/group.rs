@@ -3,13 +3,14 @@
 //! Whoever finds nobody leading takes all that is waiting and writes it under the commit lock. The rest sleep until their
 //! change is done or it is their turn to lead. There is no timer: a group is whatever arrived during the last fsync.
 //!
-//! A merge does its slow work beforehand (`rehearsal.rs`). If a commit has since made that work
-//! useless, the merge is put off and rehearsed again, and the rest of the group goes on without it.
+//! A change does its slow work beforehand (`rehearsal.rs`). If another has since made that work
+//! useless, it is put off and rehearsed again, and the rest of the group goes on without it.
 //!
-//! One request can fail by itself: it may meet a damaged row, or be too large for what is left of the disk. Nothing of the
-//! group has been written then, so its requests are tried again one by one.
+//! One request can fail by itself: it may meet a damaged row, be too large for what is left of the disk, or exceed its budget
+//! after all (`budget.rs`). Nothing of the group has been written then, so its requests are tried again one by one.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{self, SyncSender};
@@ -22,7 +23,6 @@ use siding_disk::{Error, Result};
 
 use crate::cuts::cutter::Change;
 use crate::gc::forget::without_hidden;
-use crate::gc::sieve::Sieve;
 use crate::history::recorder::Recorder;
 use crate::history::recording::Recording;
 use crate::input::changes::ChangeList;
@@ -33,7 +33,8 @@ use crate::read::snapshot::{Facts, Snapshot};
 use crate::rocks::engine::Writes;
 use crate::shared::{CommitLock, Shared};
 use crate::size::Size;
-use crate::write::derivation::Derivations;
+use crate::write::budget::{Budget, COST_MAX};
+use crate::write::derivation::Derivation;
 use crate::write::pipeline::{Pending, Pipeline, Placed};
 use crate::write::placer::Placer;
 use crate::write::rehearsal::Rehearsal;
@@ -41,8 +42,8 @@ use crate::write::rewrite::Rewriter;
 use crate::write::round::Round;
 
 /// A group stops growing here, so that a crowd of merges does not keep a commit waiting long.
-const GROUP_ROWS_MAX: usize = 1000;
-/// A merge is rehearsed this often at most, or commits that keep writing its rows would starve it.
+const GROUP_COST_MAX: usize = COST_MAX / 2;
+/// A change is rehearsed this often at most, or commits that keep writing its rows would starve it.
 const REHEARSALS_MAX: usize = 6;
 /// A group that takes longer says in the debug log where the time went.
 const SLOW_GROUP: Duration = Duration::from_millis(10);
@@ -51,14 +52,29 @@ const SLOW_GROUP: Duration = Duration::from_millis(10);
 pub(crate) struct Request {
     pub(crate) changes: ChangeList,
     pub(crate) terms: Terms,
-    /// Only a merge has one.
+    /// `None` if it is too costly for a group, and must join one all the same.
     rehearsal: Option<Rehearsal>,
+    budget: Budget,
     /// Whether the group may leave it out if its rehearsal is outdated.
-    may_be_put_off: bool,
+    may_be_put_off: Cell<bool>,
 }
 
-/// `None` if the request was put off.
-type Outcome = Result<Option<Receipt>>;
+/// What has become of a change.
+pub(crate) enum Joined {
+    /// It is durable and visible.
+    Written(Receipt),
+    /// It is too much for a group, and is given back. A commit must not be written under the version that it has.
+    TooCostly(Box<Request>),
+}
+
+#[derive(Clone)]
+enum Answer {
+    Written(Receipt),
+    PutOff,
+    TooCostly,
+}
+
+type Outcome = Result<Answer>;
 
 /// What wakes the sender of a request. Each has a channel of its own, so that none wakes in vain or waits for another to wake.
 enum Call {
@@ -79,48 +95,41 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    /// Returns once a local commit is durable and visible.
-    pub(crate) fn commit(
+    /// Has a group write a commit or a merge. Only one that `may_leave` can prove too costly.
+    pub(crate) fn write(
         &self,
         pipeline: &Pipeline,
-        changes: ChangeList,
-        terms: Terms,
-    ) -> Result<Receipt> {
-        let request = Request {
-            changes,
-            terms,
-            rehearsal: None,
-            may_be_put_off: false,
+        (changes, terms): (ChangeList, Terms),
+        may_leave: bool,
+    ) -> Result<Joined> {
+        let shared = &*pipeline.shared;
+        let budget = if may_leave {
+            Budget::new(&shared.options)
+        } else {
+            Budget::UNLIMITED
         };
-        let (_, outcome) = self.submit(pipeline, request);
-        Ok(outcome?.expect("only merges are put off"))
-    }
-
-    /// The same for a peer's changes. If they prove too much for a group, they are given back.
-    pub(crate) fn merge(
-        &self,
-        pipeline: &Pipeline,
-        changes: ChangeList,
-        terms: Terms,
-    ) -> Result<Option<Request>> {
         let mut request = Request {
             changes,
             terms,
             rehearsal: None,
-            may_be_put_off: true,
+            budget,
+            may_be_put_off: Cell::new(true),
         };
         for attempt in 1..=REHEARSALS_MAX {
             let earlier = request.rehearsal.take();
-            request.rehearsal =
-                Rehearsal::run(&pipeline.shared, &request.changes, &request.terms, earlier)?;
-            if request.rehearsal.is_none() {
-                return Ok(Some(request));
+            let rehearse = || Rehearsal::run(shared, &request.changes, &request.terms, earlier);
+            let rehearsed = catch_unwind(AssertUnwindSafe(rehearse));
+            request.rehearsal = rehearsed.map_err(|_| internal_error())??;
+            if request.rehearsal.is_none() && may_leave {
+                return Ok(Joined::TooCostly(Box::new(request)));
             }
-            request.may_be_put_off = attempt < REHEARSALS_MAX;
+            request.may_be_put_off.set(attempt < REHEARSALS_MAX);
             let outcome;
             (request, outcome) = self.submit(pipeline, request);
-            if outcome?.is_some() {
-                return Ok(None);
+            match outcome? {
+                Answer::Written(receipt) => return Ok(Joined::Written(receipt)),
+                Answer::TooCostly => return Ok(Joined::TooCostly(Box::new(request))),
+                Answer::PutOff => {}
             }
         }
         unreachable!("the last attempt is not put off")
@@ -164,15 +173,15 @@ impl Queue {
     }
 
     fn take_group(&self) -> (Vec<SyncSender<Call>>, Vec<Request>) {
-        let (mut waiting, mut taken, mut rows) = (self.waiting.lock(), Vec::new(), 0);
-        while rows < GROUP_ROWS_MAX
+        let (mut waiting, mut taken, mut cost) = (self.waiting.lock(), Vec::new(), 0);
+        while cost < GROUP_COST_MAX
             && let Some((caller, request)) = waiting.requests.pop_front()
         {
-            rows += request.changes.len();
+            cost += request.rehearsal.as_ref().map_or(COST_MAX, |it| it.cost);
             taken.push((caller, request));
         }
         drop(waiting);
-        // Merges go last, so that no commit changes a row after its rehearsal has been checked.
+        // Merges go last, so that no commit is put off for one of them.
         taken.sort_by_key(|(_, request)| request.terms.is_merge());
         taken.into_iter().unzip()
     }
@@ -183,13 +192,14 @@ fn write_group(pipeline: &Pipeline, group: &[Request]) -> Vec<Outcome> {
     let mut may_be_written = false;
     // A bug that panics must not leave every later commit waiting for a leader that is gone.
     let attempt = AssertUnwindSafe(|| write_together(pipeline, group, &mut may_be_written));
-    let error = match catch_unwind(attempt) {
-        Ok(Ok(outcomes)) => return outcomes,
-        Ok(Err(error)) => error,
-        Err(_) => Error::Io("the commit failed on an internal error; see the log".into()),
+    let outcome = match catch_unwind(attempt) {
+        Ok(Ok(Some(outcomes))) => return outcomes,
+        Ok(Ok(None)) => Ok(Answer::TooCostly),
+        Ok(Err(error)) => Err(error),
+        Err(_) => Err(internal_error()),
     };
     if may_be_written || group.len() == 1 {
-        return vec![Err(error); group.len()];
+        return vec![outcome; group.len()];
     }
     group
         .chunks(1)
@@ -197,12 +207,17 @@ fn write_group(pipeline: &Pipeline, group: &[Request]) -> Vec<Outcome> {
         .collect()
 }
 
-/// Writes all of `requests` in one step. After an error or a panic, `may_be_written` tells whether that may be on disk.
+fn internal_error() -> Error {
+    Error::Io("the commit failed on an internal error; see the log".into())
+}
+
+/// Writes all of `requests` in one step, or returns `None` if one has exceeded its budget.
+/// After an error or a panic, `may_be_written` tells whether that may be on disk.
 fn write_together(
     pipeline: &Pipeline,
     requests: &[Request],
     may_be_written: &mut bool,
-) -> Result<Vec<Outcome>> {
+) -> Result<Option<Vec<Outcome>>> {
     let shared = &*pipeline.shared;
     let began = Instant::now();
     let mut lock = shared.commit_lock.lock();
@@ -215,18 +230,23 @@ fn write_together(
             .terms
             .check(&lock, now.holdings(), now.hidden_scopes())
         {
-            Ok(()) => Ok(group.admit(request)?),
+            Ok(()) => match group.admit(request)? {
+                Answer::TooCostly => return Ok(None),
+                answer => Ok(answer),
+            },
             Err(refusal) => Err(refusal),
         };
         outcomes.push(outcome);
     }
     if group.placed.is_empty() {
-        return Ok(outcomes);
+        return Ok(Some(outcomes));
     }
 
     let ready = group.finish(&lock)?;
-    for receipt in outcomes.iter_mut().flatten().flatten() {
-        receipt.lacks_history = ready.lacks_history;
+    for outcome in &mut outcomes {
+        if let Ok(Answer::Written(receipt)) = outcome {
+            receipt.lacks_history = ready.lacks_history;
+        }
     }
     *may_be_written = true;
     let prepared_in = began.elapsed();
@@ -239,7 +259,7 @@ fn write_together(
     if took > SLOW_GROUP {
         tracing::debug!(?locked_in, ?prepared_in, ?took, "a group commit was slow");
     }
-    Ok(outcomes)
+    Ok(Some(outcomes))
 }
 
 /// The writer that gives out the positions of all `requests`.
@@ -265,7 +285,7 @@ struct Group<'a> {
     round: Round<'a>,
     placer: Placer,
     placed: Vec<Placed<'a>>,
-    rehearsed: Vec<&'a Derivations>,
+    rehearsed: HashMap<RowKey, &'a Derivation>,
     wants_notes: bool,
     /// The rows that clients write, each with its transaction.
     clients: HashMap<RowKey, Version>,
@@ -296,7 +316,7 @@ impl<'a> Group<'a> {
             round: Round::new(now, None, &pipeline.shared.key),
             placer: Placer::new(origin, now.clone()),
             placed: Vec::new(),
-            rehearsed: Vec::new(),
+            rehearsed: HashMap::default(),
             wants_notes: false,
             clients: HashMap::default(),
             tables_of_clients: BTreeSet::new(),
@@ -304,28 +324,29 @@ impl<'a> Group<'a> {
         }
     }
 
-    /// Joins the rows of `request` and places their new cells. Returns `None` if it is put off.
-    fn admit(&mut self, request: &'a Request) -> Result<Option<Receipt>> {
+    /// Joins the rows of `request` and places their new cells. After [`Answer::TooCostly`] the group must be thrown away.
+    fn admit(&mut self, request: &'a Request) -> Result<Answer> {
         let now = self.now;
         let Request { changes, terms, .. } = request;
         if let Some(rehearsal) = &request.rehearsal {
             rehearsal.share_reads(now, &mut self.round);
-            if request.may_be_put_off && rehearsal.is_outdated(now, &mut self.round)? {
-                return Ok(None);
+            if request.may_be_put_off.get() && rehearsal.is_outdated(now, &mut self.round)? {
+                return Ok(Answer::PutOff);
             }
             if rehearsal.has_schema_of(now) {
-                self.rehearsed.push(&rehearsal.rows);
+                let rows = rehearsal.rows.iter().map(|(key, it)| (*key, it));
+                self.rehearsed.extend(rows);
             }
         }
         self.note_author(request);
 
+        // A commit ceases to be undecided here. So no later one may pass it, even if this group fails.
+        request.may_be_put_off.set(false);
         self.placer.begin(terms);
-        let mut sieve = Sieve::new(now, terms.mends, terms.drafted_at.as_ref());
-        for (key, change) in changes {
-            self.round
-                .admit(*key, change.clone(), &mut sieve, &mut self.placer)?;
+        let (round, placer) = (&mut self.round, &mut self.placer);
+        if !request.budget.join((changes, terms), now, round, placer)? {
+            return Ok(Answer::TooCostly);
         }
-        self.round.follow(&mut self.placer, usize::MAX)?;
         let reach = self
             .placer
             .end_transaction(self.pipeline, now, &self.shown)?;
@@ -335,7 +356,7 @@ impl<'a> Group<'a> {
             lacks_history: false,
         };
         self.placed.push(Placed { terms, reach });
-        Ok(Some(receipt))
+        Ok(Answer::Written(receipt))
     }
 
     /// Takes in whether the rows of `request` are a client's, a peer's or the node's own.

@@ -1,11 +1,10 @@
-//! Doing the slow part of a small merge before it joins a group commit.
+//! Doing the slow part of a small change before it joins a group commit.
 //!
-//! A group is merged under the commit lock, and few rows can still be much work. An index
-//! expression may take seconds, a row may be cold or huge, and one moved row may take a million
-//! children along. No local commit may wait for that. So a small merge is first *rehearsed* against
-//! a snapshot, with no lock held and nothing written:
+//! A group is merged under the commit lock, and an index expression may take seconds for a single row. No other commit may
+//! wait for that. So every small change, local or a peer's, is first *rehearsed* against a snapshot, with no lock held and
+//! nothing written:
 //!
-//! - If it turns out to touch too much, it takes the path of large merges (`merge.rs`).
+//! - If it exceeds its budget (`budget.rs`), it takes the path of larger changes (`merge.rs`).
 //! - Otherwise what the [`Schema`] derived for each row is kept. The group joins the rows again,
 //!   which is quick, and replays that.
 //!
@@ -18,34 +17,34 @@ use std::time::Duration;
 
 use siding_disk::Result;
 
-use crate::gc::sieve::Sieve;
 use crate::input::changes::ChangeList;
 use crate::input::terms::{Source, Terms};
 use crate::read::schema::Schema;
 use crate::read::snapshot::Snapshot;
 use crate::shared::Shared;
 use crate::size::Size;
+use crate::write::budget::{Budget, COST_MAX};
 use crate::write::derivation::{Derivation, Derivations};
 use crate::write::placer::Placer;
 use crate::write::round::Round;
 
-/// About the most that the rows of a merge in a group commit may take in memory, and the most that may be derived from them.
-const BYTES_MAX: usize = 4 << 20;
 /// Deriving that takes no longer than this is done again under the commit lock if need be. That is
 /// cheaper for everybody than another rehearsal and another group.
 const REDO_MAX: Duration = Duration::from_millis(5);
 
-/// What a small merge derives, if its rows and the schema stay as they were.
+/// What a small change derives, if its rows and the schema stay as they were.
 pub(crate) struct Rehearsal {
     /// Of the snapshot that it was made against.
     sequence: u64,
     schema: Arc<dyn Schema>,
     pub(super) rows: Derivations,
+    /// Of its rows and of what is derived from them.
+    pub(super) cost: usize,
 }
 
 impl Rehearsal {
-    /// Rehearses a merge against the newest snapshot, and reuses what is still true of an `earlier`
-    /// rehearsal. Returns `None` if the merge is too much for a group commit.
+    /// Rehearses a change against the newest snapshot, and reuses what is still true of an `earlier`
+    /// rehearsal. Returns `None` if the change is too much for a group commit.
     pub(crate) fn run(
         shared: &Shared,
         changes: &ChangeList,
@@ -59,16 +58,10 @@ impl Rehearsal {
             placer.new_writers.add(heads);
         }
         let mut round = Round::new(&now, None, &shared.key);
-        let mut sieve = Sieve::new(&now, terms.mends, None);
-        for (key, change) in changes {
-            round.admit(*key, change.clone(), &mut sieve, &mut placer)?;
-            if round.bytes() > BYTES_MAX {
-                return Ok(None);
-            }
-        }
-        let children = round.follow(&mut placer, BYTES_MAX)?;
-        // The merge's own rows can be among the children.
-        if !round.to_follow.is_empty() || children > 2 * shared.options.small_rows {
+        // The group will refuse a change to a scope that has just been given up.
+        let is_held = terms.scopes.iter().all(|it| now.holdings().contains(*it));
+        let budget = Budget::new(&shared.options);
+        if is_held && !budget.join((changes, terms), &now, &mut round, &mut placer)? {
             return Ok(None);
         }
 
@@ -77,14 +70,14 @@ impl Rehearsal {
             _ => BTreeMap::new(),
         };
         let (mut rows, mut buffer) = (BTreeMap::new(), Vec::new());
-        let mut derived_bytes = 0;
+        let mut cost = round.cost();
         for (key, old, new) in round.into_changed_rows() {
             let derivation = match known.remove(&key) {
                 Some(known) if known.is_of(&old, &new) => known,
                 _ => Derivation::new(&**now.schema(), key, old, new, &mut buffer),
             };
-            derived_bytes += derivation.bytes();
-            if derived_bytes > BYTES_MAX {
+            cost += derivation.cost();
+            if cost > COST_MAX {
                 return Ok(None);
             }
             rows.insert(key, derivation);
@@ -93,6 +86,7 @@ impl Rehearsal {
             sequence: now.sequence(),
             schema: now.schema().clone(),
             rows,
+            cost,
         }))
     }
 

@@ -22,6 +22,7 @@ use crate::moves::forwarding::{
 };
 use crate::read::children::stored_children;
 use crate::read::snapshot::Snapshot;
+use crate::write::budget::cost_of;
 use crate::write::placer::{Placer, needs_place};
 use crate::write::rewrite::Rewriter;
 use crate::write::settle::Settler;
@@ -31,8 +32,6 @@ use crate::write::staged::{Prepared, Staged};
 const WAVE_ROWS: std::ops::RangeInclusive<usize> = 4..=1024;
 const WAVE_BYTES: usize = 2 << 20;
 const PARENTS_AT_ONCE: usize = 4096;
-/// What a row takes in memory apart from its values.
-const ROW_OVERHEAD: usize = 512;
 
 /// Chooses how many rows are read together.
 #[derive(Default)]
@@ -73,8 +72,10 @@ pub(crate) struct Round<'a> {
     /// Signs the moves of children.
     key: &'a NodeKey,
     rows: BTreeMap<RowKey, Row>,
-    /// About what `rows` takes.
-    bytes: usize,
+    /// Of `rows`, as in `budget.rs`. It is also about what they take in memory.
+    cost: usize,
+    /// How many more stored children it may list. If it finds more, it stops following and must be thrown away.
+    pub(super) children_left: usize,
     /// The other rows that the current wave has read.
     wave: BTreeMap<RowKey, Row>,
     /// The children among `rows` that no stored list has yet.
@@ -96,7 +97,8 @@ impl<'a> Round<'a> {
             staged,
             key,
             rows,
-            bytes: 0,
+            cost: 0,
+            children_left: usize::MAX,
             wave,
             new_children,
             vacated: Vec::new(),
@@ -237,16 +239,17 @@ impl<'a> Round<'a> {
         Ok(())
     }
 
-    /// Moves children to their parents' scopes, until none is left or the round takes `bytes_max`.
-    /// Says how many it looked at.
-    pub(crate) fn follow(&mut self, placer: &mut Placer, bytes_max: usize) -> Result<usize> {
+    /// Moves children to their parents' scopes, until none is left or the round has cost more than `cost_max`.
+    pub(crate) fn follow(&mut self, placer: &mut Placer, cost_max: usize) -> Result<()> {
         if !self.has_wanderers {
             self.to_follow = Follow::default();
         }
-        let (mut waves, mut children) = (Waves::default(), 0);
-        while self.bytes < bytes_max && !self.to_follow.is_empty() {
+        let mut waves = Waves::default();
+        while self.cost <= cost_max && !self.to_follow.is_empty() {
             while !self.to_follow.parents.is_empty() {
-                self.list_children()?;
+                if !self.list_children()? {
+                    return Ok(());
+                }
             }
             let Some(table) = self.to_follow.children.first().map(|first| first.table) else {
                 break;
@@ -258,9 +261,8 @@ impl<'a> Round<'a> {
                 .take(waves.next_len(table));
             let wave = Vec::from_iter(wave);
             waves.note_read(self.drag_wave(&wave, placer)?);
-            children += wave.len();
         }
-        Ok(children)
+        Ok(())
     }
 
     /// Moves those of `children` that are not with their parents, and says how many bytes it read.
@@ -406,9 +408,12 @@ impl<'a> Round<'a> {
         Ok(&self.load(key)?.new)
     }
 
-    /// About how much memory the round's rows take.
-    pub(crate) fn bytes(&self) -> usize {
-        self.bytes
+    pub(super) fn cost(&self) -> usize {
+        self.cost
+    }
+
+    pub(super) fn charge(&mut self, cost: usize) {
+        self.cost += cost;
     }
 
     fn hidden(&self) -> &'a BTreeSet<ScopeId> {
@@ -434,7 +439,7 @@ impl<'a> Round<'a> {
     fn load(&mut self, key: RowKey) -> Result<&mut Row> {
         self.read([key])?;
         if let Some(row) = self.wave.remove(&key) {
-            self.bytes += ROW_OVERHEAD + value_bytes(&row.new);
+            self.cost += cost_of(&row.new);
             self.rows.insert(key, row);
         }
         Ok(self.rows.get_mut(&key).expect("the row has been read"))
@@ -483,13 +488,21 @@ impl<'a> Round<'a> {
     }
 
     /// Turns some of the parents to follow into every row that may be a child of one. Its own document says whether it still is.
-    fn list_children(&mut self) -> Result<()> {
+    /// Returns false if there are more than it may list.
+    fn list_children(&mut self) -> Result<bool> {
         let parents = Vec::from_iter(
             std::iter::from_fn(|| self.to_follow.parents.pop_first()).take(PARENTS_AT_ONCE),
         );
         let children = &mut self.to_follow.children;
         for of_one_table in parents.chunk_by(|one, next| one.table == next.table) {
-            children.extend(stored_children(self.now, of_one_table, usize::MAX)?);
+            let limit = self.children_left.saturating_add(1);
+            let stored = stored_children(self.now, of_one_table, limit)?;
+            if stored.len() > self.children_left {
+                self.to_follow.parents.extend(&parents);
+                return Ok(false);
+            }
+            self.children_left -= stored.len();
+            children.extend(stored);
         }
         if let Some(staged) = self.staged {
             children.extend(staged.children(&parents)?);
@@ -500,7 +513,7 @@ impl<'a> Round<'a> {
                 .filter_map(|parent| self.new_children.get(parent))
                 .flatten(),
         );
-        Ok(())
+        Ok(true)
     }
 }
 

@@ -3,6 +3,7 @@
 mod blobs;
 mod clocks;
 mod commits;
+mod costly_commits;
 mod cuts;
 mod damage;
 mod first_copies;
