@@ -19,6 +19,7 @@
 
 mod budget;
 pub(crate) mod chunk_merger;
+mod cost;
 mod derivation;
 pub(crate) mod group;
 pub(crate) mod head_start;

@@ -4,35 +4,19 @@
 //! and one moved row may take a million children along. So a change is charged for each thing as it meets it, both when it is
 //! rehearsed (`rehearsal.rs`) and in its group. One that runs out is given up unwritten, and is prepared to the side (`merge.rs`).
 
-use siding_crdt::Document;
 use siding_disk::Result;
 
 use crate::gc::sieve::Sieve;
-use crate::input::changes::{ChangeList, value_bytes};
+use crate::input::changes::ChangeList;
 use crate::input::terms::Terms;
 use crate::options::Options;
 use crate::read::snapshot::Snapshot;
+use crate::write::cost::cost_of_cells;
 use crate::write::placer::Placer;
 use crate::write::round::Round;
 
-/// Costs are in bytes: handling a thing takes about as long as logging so many does.
+/// See `cost.rs`.
 pub(super) const COST_MAX: usize = 4 << 20;
-const ROW_COST: usize = 512;
-const CELL_COST: usize = 32;
-/// A rival is looked at many times, to see what ends it and whether it is listed.
-const RIVAL_COST: usize = 256;
-/// Each derived key must be sorted into the memtable.
-pub(super) const KEY_COST: usize = 128;
-
-/// What it costs to read `row`, join something into it and write it again.
-pub(super) fn cost_of(row: &Document) -> usize {
-    ROW_COST + cost_of_cells(row)
-}
-
-/// What `change` adds to the cost of its row.
-pub(super) fn cost_of_cells(change: &Document) -> usize {
-    value_bytes(change) + CELL_COST * change.cells().len() + RIVAL_COST * change.rivals().len()
-}
 
 #[derive(Clone, Copy)]
 pub(super) struct Budget {

@@ -9,7 +9,7 @@ use siding_crdt::{Document, RowKey};
 use crate::keys::Sink;
 use crate::read::schema::{Derived, Notes, Schema};
 use crate::sort::run::{put_entry, read_entry};
-use crate::write::budget::KEY_COST;
+use crate::write::cost::KEY_COST;
 
 pub(crate) type Derivations = BTreeMap<RowKey, Derivation>;
 
@@ -71,7 +71,7 @@ impl Derivation {
         self.old == *old && self.new.has_same_writes(new)
     }
 
-    /// Of replaying it, as in `budget.rs`.
+    /// Of replaying it, as in `cost.rs`.
     pub(super) fn cost(&self) -> usize {
         let notes = self.notes.routine.len() + self.notes.urgent.len();
         self.entries.bytes.len() + self.entries.count * KEY_COST + notes

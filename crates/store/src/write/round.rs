@@ -22,7 +22,7 @@ use crate::moves::forwarding::{
 };
 use crate::read::children::stored_children;
 use crate::read::snapshot::Snapshot;
-use crate::write::budget::cost_of;
+use crate::write::cost::cost_of;
 use crate::write::placer::{Placer, needs_place};
 use crate::write::rewrite::Rewriter;
 use crate::write::settle::Settler;
@@ -72,7 +72,7 @@ pub(crate) struct Round<'a> {
     /// Signs the moves of children.
     key: &'a NodeKey,
     rows: BTreeMap<RowKey, Row>,
-    /// Of `rows`, as in `budget.rs`. It is also about what they take in memory.
+    /// Of `rows`, as in `cost.rs`. It is also about what they take in memory.
     cost: usize,
     /// How many more stored children it may list. If it finds more, it stops following and must be thrown away.
     pub(super) children_left: usize,

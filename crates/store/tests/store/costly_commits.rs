@@ -11,7 +11,12 @@ use crate::node::*;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Runs `commit`, and stops it where it indexes `row` until `meanwhile` has run to its end.
-fn in_the_middle_of(node: &Node, row: RowKey, commit: impl FnOnce() + Send, meanwhile: impl FnOnce() + Send) {
+fn in_the_middle_of(
+    node: &Node,
+    row: RowKey,
+    commit: impl FnOnce() + Send,
+    meanwhile: impl FnOnce() + Send,
+) {
     let (hits, (done, is_done)) = (node.breakpoint.set(row), mpsc::channel());
     std::thread::scope(|threads| {
         threads.spawn(commit);
@@ -86,7 +91,9 @@ fn a_costly_proposal_is_written_under_the_version_that_it_shows() {
     let mut draft = node.store.draft(&snapshot);
     for row in &rows {
         let (seen, one) = (snapshot.document(*row).unwrap(), 1u64.to_be_bytes());
-        draft.update(*row, &seen, Location::GLOBAL, [(LEFT, one)]).unwrap();
+        draft
+            .update(*row, &seen, Location::GLOBAL, [(LEFT, one)])
+            .unwrap();
     }
     let proposal = node.store.propose(draft).unwrap();
     let version = proposal.version;
