@@ -10,6 +10,6 @@
 
 For (c), a node that lists a loss with no trace overwrites no file until the entry is dismissed. At first it trusted a record from after the salvage, which was SPUR-1.
 
-**What is left.** In (c), a backup under a new name or into a pipe is not refused, and a script may then replace the old one with it.
+A backup under a new name or into a pipe still succeeded in (c), and a script then replaced the old one with it. To refuse it would leave a salvaged depot's new work with no backup until the operator has given the old rows up. So it is written whole, counts as no second copy, and the command fails, as it does for a missing large value.
 
 **Tests.** `--case PAWL-1`. The controls are in `cases_safety_backups_without_a_record.py`.

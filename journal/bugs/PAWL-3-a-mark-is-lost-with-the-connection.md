@@ -8,6 +8,8 @@
 
 **Fix.** The author answers as soon as it owes no row, and names the files that it still owes. The mark waits until each of those is on the asker, or is named no more ([The author's word](../the-authors-word.md)).
 
-**Open.** (b). A mate's copy of the file counted at first, which was SPUR-5. Now only a keeper's does. A mate's mark would have to name its files, and no message has room for that.
+For (b), a mate's copy of the file counted at first, which was SPUR-5. Now the mate's mark names the files, and the full depot waits until it has them ([provisos](../the-authors-word.md#provisos)).
+
+**What is left.** If such a file's row is gone and only another depot gets the file, the time stands still until the tablet's next word.
 
 **Tests.** `--case PAWL-3`. The controls are in `cases_office_word_after_a_visit.py`.

@@ -8,6 +8,8 @@
 
 **Fix.** (b) went with [PAWL-7](PAWL-7-a-depot-gives-its-word-before-it-hears.md).
 
-**Open.** (a), which was not attempted. The mark would have to wait for the very depot that took the scope over, and no message names that. A wipe of the tablet loses nothing here.
+For (a), the author names its last writes in the scopes that it has handed over, and a full depot takes no mark of it until it has those ([provisos](../the-authors-word.md#provisos)).
+
+**What is left.** The author stops naming them when its rights there lapse, a month after its scopes changed. Otherwise a depot that is lost with them would stop its time for good. It names 2,048 lanes at most, and a depot of 0.7.0 heeds none.
 
 **Tests.** `--case PAWL-8`. The controls are in `cases_office_marks_of_lost_scopes.py`.

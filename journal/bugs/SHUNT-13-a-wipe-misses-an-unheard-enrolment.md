@@ -6,6 +6,8 @@
 
 **Cause.** An order names one invite, and `order_wipe` signs one for each enrolment on record. `revoke_barred_invites` revokes the one that turns up later, and adds no order for it.
 
-**Open.** The fix of TRACE-8 leaves it. To carry the order over would also erase a tablet that an operator has just invited in order to save its work. A second `revoke` wipes it.
+**Fix.** The depot that gave the order repeats it for each invite that the same call has barred (`unwiped_invites` in `members/src/barring.rs`). No other depot does, or a thief's order could outlive the revocation of its signer. A later `revoke` with no wipe sets a new bar, and so carries no earlier order over.
 
-**Tests.** `wipe_reaches_a_tablet_that_has_joined_again_at_a_depot_out_of_reach`, and the control `wipe_reaches_a_tablet_that_is_known_to_have_joined_again`.
+We had feared for a tablet that an operator has just invited in order to save its work. But an invite from after the order is not barred, and with one from before it the same call erases the tablet if the depots are connected.
+
+**Tests.** `wipe_reaches_a_tablet_that_has_joined_again_at_a_depot_out_of_reach`, `revocation_with_no_wipe_erases_no_tablet_that_has_joined_again_out_of_reach`, and the control `wipe_reaches_a_tablet_that_is_known_to_have_joined_again`.

@@ -9,6 +9,10 @@ strict-mode.md says that the copy "stays until you decide".
 **Cause** (read; the control agrees). Neither the head office's step (`sql/src/ageing.rs`) nor the depot's drop (`net/src/fleet/leaving.rs`) asks about copies in doubt, as `Safety::risk_to_node` does for a wipe or a revocation.
 `commit_prepared` can write only scopes that the node holds. It failed in the same way once after `siding.set_scopes` had taken a scope from the depot.
 
-**Open.**
+**Fix.** No period is safe to drop while a copy in doubt writes one that is due to go (`Safety::risk_to_heads`). The period lingers, and so can still be written. We first meant to go by the heads that are asked about, but a period whose only write is in doubt has none.
+
+**Cost.** That node keeps all of its past periods until the copy is settled.
+
+**What is left.** A copy that was set aside as interrupted holds nothing up, since every crash of a strict node leaves one. Nor does a period that a tablet has already hidden. A scope that `siding.set_scopes` has taken can be given back, as the manual says.
 
 **Test.** `copy_in_doubt_can_be_settled_after_its_period_was_due_to_be_dropped`.

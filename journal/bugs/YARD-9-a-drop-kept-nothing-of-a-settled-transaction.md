@@ -5,4 +5,4 @@
 - **Cause:** With no head of the tablet's writer, the cell passed for a write of whoever had placed it.
 - **Fix:** Only the head of a cell's own author can make it a local write.
 - **Test:** `--case YARD-9`.
-- **What is left:** `_written_by` and the lists name the depot. A row's list of authors needs the writer's nonce, which a prepared transaction does not carry.
+- **The rest:** `_written_by` and the lists [named the depot](YARD-9-a-settled-transaction-counts-as-the-depots.md).

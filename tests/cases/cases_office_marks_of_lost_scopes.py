@@ -2,7 +2,7 @@
 import datetime
 import time
 
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_backlogs import BACKLOG, CRAWLING, FILLER
 from steps_photos import go_offline
 from steps_region import JOBS, regional, tablet_of
@@ -66,10 +66,34 @@ def tablet_visits_both(f, is_reassigned):
     is_not_late(f, office, tablet, written)
 
 
-@expected_failure
 @case("wrong", "PAWL-8")
 def tablet_that_has_handed_over_to_a_cut_off_depot_has_not_delivered_to_the_office(f):
     tablet_visits_both(f, True)
+
+
+@case("wrong", "PAWL-8")
+def tablet_that_has_handed_over_to_a_cut_off_depot_has_delivered_only_once_that_is_back(f):
+    """Its later marks come through the depot of its new scope, which knows nothing of the old one."""
+    office = founder(f, *JOBS, name="office")
+    old, new = (regional(f, name, office, scopes, advertises=False) for name, scopes in (("old", (1,)), ("new", (2,))))
+    tablet = tablet_of(f, "tablet", office, [old, new], (1,))
+    f.settle()
+    go_offline(tablet)
+    tablet.rows("INSERT INTO jobs VALUES (1, 1, 'a week of work')")
+    written = tablet.one("SELECT now()")
+    office.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    f.sync(old, new)
+    leave(old, office)
+    tablet.heal()
+    tablet.rows("SELECT siding.sync_now()")
+    comes_to(f, "set-up", old, COUNT, [("1",)])
+    comes_to(f, "set-up", tablet, COUNT, [("0",)])
+    is_not_late(f, office, tablet, written)
+    old.heal()
+    old.rows("SELECT siding.sync_now()")
+    comes_to(f, "set-up", office, COUNT, [("1",)], 30)
+    tablet.rows("INSERT INTO jobs VALUES (2, 2, 'the next week')")
+    comes_to(f, "advances", office, f"SELECT delivered_through > '{written}' FROM siding.nodes WHERE name = 'tablet'", [("t",)], 30)
 
 
 @case("held")

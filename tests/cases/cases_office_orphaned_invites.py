@@ -1,6 +1,6 @@
 """An invite that `siding.invites` lists as unused and in date admits a node."""
 
-from rig import answer, case, expected_failure, until
+from rig import answer, case, until
 from steps_sync import DEFECTS, back_up, founder
 
 OPEN = "SELECT count(*) FROM siding.invites WHERE used_by IS NULL AND expires_at > now()"
@@ -23,7 +23,6 @@ def join_after_a_retirement(f, issuer):
     tablet.stop()
 
 
-@expected_failure
 @case("promise", "YARD-7")
 def invite_of_a_retired_depot_is_listed_as_open_and_admits_nobody(f):
     join_after_a_retirement(f, "old")

@@ -2,7 +2,7 @@
 import datetime
 import time
 
-from rig import Profile, case, expected_failure, until
+from rig import Profile, case, until
 from steps_photos import ATTACH, SCOPE, TABLE, count, delivered, digest, local, read, take
 from steps_sync import behind, founder, leave, listening
 
@@ -54,7 +54,6 @@ def mate_carries_the_work(f, size):
     is_marked(f, office, taken)
 
 
-@expected_failure
 @case("stuck", "PAWL-3")
 def tablet_has_delivered_once_a_mate_has_brought_its_row_and_photograph(f):
     mate_carries_the_work(f, 200_000)

@@ -8,7 +8,7 @@ from steps_store import READINGS, insert, salvage, tables
 from steps_sync import back_up, restore
 
 
-def nightly_after_a_lost_table(f, takes_another):
+def salvaged_without_its_record(f):
     depot, tablet = f.pair(*READINGS)
     depot.stop()
     depot.start()
@@ -22,6 +22,11 @@ def nightly_after_a_lost_table(f, takes_another):
     tables(depot)[-1].unlink()
     salvage(f, depot)
     f.require(depot.start().one(COUNT) < 3000, "set-up: no row is lost")
+    return depot
+
+
+def nightly_after_a_lost_table(f, takes_another):
+    depot = salvaged_without_its_record(f)
 
     def backup(name):
         return subprocess.run(f.command("backup", "--data", depot.dir, name), capture_output=True).returncode
@@ -41,3 +46,19 @@ def depot_that_has_lost_a_table_keeps_its_backup_after_one_under_a_new_name(f):
 @case("held")
 def depot_that_has_lost_a_table_keeps_its_backup_for_a_second_night(f):
     nightly_after_a_lost_table(f, False)
+
+
+@case("loss", "PAWL-1")
+def backup_that_may_lack_rows_does_not_pass_for_a_replacement(f):
+    """A script writes under a new name or into a pipe, and replaces the earlier file if the command succeeds."""
+    depot, other = salvaged_without_its_record(f), f.dir / "tonight.backup"
+
+    def backup(name):
+        return subprocess.run(f.command("backup", "--data", depot.dir, name), capture_output=True)
+    for name in other, "-":
+        done = backup(name)
+        f.expect(done.returncode and b"keep those" in done.stderr, f"no-loss: a backup to {name} ended with {done.returncode}")
+    restored = subprocess.run(f.command("restore", "--data", f.dir / "trial", other), capture_output=True)
+    f.expect(not restored.returncode, f"written: {restored.stderr}")
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts WHERE kind = 'incomplete'")
+    f.expect(not (done := backup(other)).returncode, f"dismissed: {done.stderr}")

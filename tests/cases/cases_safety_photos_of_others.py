@@ -1,9 +1,10 @@
 """Attachments whose only copy is on a node that did not write them, or whose row is deleted."""
 import time
 
-from rig import Profile, case, errors, expected_failure, until
+from rig import Profile, case, errors, until
 from steps_crews import says_safe
-from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, digest, read, set_mode, take
+from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, digest, files, read, set_mode, take
+from steps_strict import restart
 from steps_sync import behind, comes_to, founder, listening, regional_depot
 
 
@@ -68,7 +69,6 @@ def head_office_gets_a_deleted_photograph_that_keepers_with_a_history_have_signe
     undo_after_a_wipe(f, PROMPT)
 
 
-@expected_failure
 @case("loss", "CREW-3")
 def head_office_gets_a_deleted_photograph_that_full_depots_with_no_history_have_signed_for(f):
     """The head office is down while the tablet delivers."""
@@ -97,3 +97,46 @@ def head_office_gets_a_deleted_photograph_that_full_depots_with_no_history_have_
     office.start()
     office.rows("SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE operation = 'delete'")
     f.expect(until(lambda: read(office, 1) == digest(1), 15, 1), f"undo: the row is back, and its photograph reads {read(office, 1)}")
+
+
+def keepers_of_a_live_photograph(f, flags):
+    """Both have signed for it, and the tablet has gone, while the head office was down."""
+    office = founder(f, TABLE, SCOPE, ATTACH, name="office", flags=PROMPT)
+    second = f.add("second", [office], flags=flags)
+    third = f.add("third", [office, second], flags=flags)
+    tablet = behind(f, "tablet", office, second, (1,))
+    f.settle()
+    set_mode(tablet, "rows")
+    take(tablet, [1])
+    comes_to(f, "set-up", office, "SELECT id FROM photos", [("1",)])
+    office.stop()
+    set_mode(tablet, "all")
+    f.require(until(lambda: says_safe(tablet), 40), f"set-up: {errors(tablet)}")
+    tablet.kill()
+    return office, second, third
+
+
+@case("loss", "CREW-3")
+def keepers_with_no_history_keep_a_deleted_photograph_that_the_head_office_has_yet_to_fetch(f):
+    office, second, third = keepers_of_a_live_photograph(f, FORGETFUL)
+    second.rows("DELETE FROM photos")
+    comes_to(f, "set-up", third, "SELECT id FROM photos", [])
+    time.sleep(4)
+    office.start()
+    comes_to(f, "set-up", office, "SELECT id FROM photos", [], 30)
+    office.rows("SELECT siding.undo(max(transaction_id)) FROM siding.history WHERE operation = 'delete'")
+    f.expect(until(lambda: read(office, 1) == digest(1), 15, 1), f"undo: the row is back, and its photograph reads {read(office, 1)}")
+
+
+@case("held", "CREW-3")
+def one_start_with_no_history_erases_a_deleted_photograph_beside_a_depot_that_has_one(f):
+    office = founder(f, TABLE, SCOPE, ATTACH, name="office", flags=PROMPT)
+    second = f.add("second", [office], flags=PROMPT)
+    take(office, [1])
+    f.require(until(lambda: files(second), 30), "set-up: the photograph has not come")
+    office.rows("DELETE FROM photos")
+    comes_to(f, "set-up", second, "SELECT id FROM photos", [])
+    for depot in second, office:
+        restart(depot, flags=FORGETFUL)
+        f.expect(until(lambda: not files(depot), 20), f"erased: {depot.name} still has the file")  # noqa: B023
+        restart(depot, flags=PROMPT)

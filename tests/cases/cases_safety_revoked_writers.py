@@ -9,11 +9,13 @@ from rig import LAN, Profile, answer, case, connect, until
 from steps_sync import DEFECTS, comes_to, founder
 
 
-def retire_beside_a_client(f, stops_first):
+def retire_beside_a_client(f, stops_first, force=False):
     old = founder(f, *DEFECTS, name="old")
     new = f.add("new", [old])
     f.add("other", [old, new])
     f.settle()
+    if force:
+        old.heal(Profile(100, 600, 0))
     confirmed, stop = [], threading.Event()
 
     def write():
@@ -28,13 +30,13 @@ def retire_beside_a_client(f, stops_first):
     if stops_first:
         stop.set()
         client.join()
-    said = answer(new, "SELECT siding.revoke('old', wipe => true)")
+    said = answer(new, f"SELECT siding.revoke('old', force => {force}, wipe => true)")
     is_revoked = said == [("",)]
     if is_revoked:
         old.proc.wait(30)
     stop.set()
     client.join()
-    f.require(is_revoked or not stops_first, f"set-up: {said}")
+    f.require(is_revoked or not (stops_first or force), f"set-up: {said}")
 
     def missing():
         return set(confirmed) - {row[0] for row in new.rows("SELECT id FROM defects")}
@@ -45,6 +47,31 @@ def retire_beside_a_client(f, stops_first):
 @case("loss", "YARD-2")
 def depot_confirms_commits_after_its_word_and_is_wiped_with_them(f):
     retire_beside_a_client(f, stops_first=False)
+
+
+@case("loss", "YARD-2")
+def depot_that_is_wiped_by_force_first_delivers_what_it_has_confirmed(f):
+    retire_beside_a_client(f, stops_first=False, force=True)
+
+
+@case("loss", "YARD-2")
+def depot_that_is_revoked_by_force_takes_no_work_until_it_joins_again(f):
+    new = founder(f, *DEFECTS, name="new")
+    old = f.add("old", [new])
+    f.settle()
+    new.rows("SELECT siding.revoke('old', force => true)")
+    insert = "INSERT INTO defects SELECT count(*), 1 FROM defects"
+    f.require(until(lambda: old.state(insert) == "58000", 20, 0.2), "refused: it goes on confirming commits")
+    confirmed = old.one("SELECT count(*) FROM defects")
+    old.cut()
+    old.kill()
+    f.expect((state := old.start().state(insert)) == "58000", f"refused: after a restart the write got {state}")
+    old.stop()
+    old.heal()
+    old.invite = new.one("SELECT siding.create_invite()")
+    old.start()
+    f.expect(until(lambda: old.state(insert) is None, 20, 0.2), "resumes: it still refuses writes")
+    comes_to(f, "kept", new, "SELECT count(*) FROM defects", [(str(confirmed + 1),)], 20)
 
 
 @case("held")

@@ -1,5 +1,5 @@
 """An order to wipe reaches a tablet whichever of the invites that it is barred from it shows."""
-from rig import case, errors, expected_failure, until
+from rig import case, errors, until
 from steps_sync import DEFECTS, TWO_DEFECTS, founder
 
 INVITE, REVOKE = "SELECT siding.create_invite(ARRAY['1'])", "SELECT siding.revoke('tablet')"
@@ -11,7 +11,7 @@ def is_wiped(f, tablet):
         f.expect(False, f"erased: it still shows {tablet.rows('TABLE defects')}, and says {errors(tablet)}")
 
 
-def wipe_after_joining_again(f, office_has_heard):
+def after_joining_again(f, office_has_heard, order=WIPE):
     office = founder(f, *DEFECTS, TWO_DEFECTS, name="office")
     second = f.add("second", [office])
     tablet = f.add("tablet", [second], (1,))
@@ -25,21 +25,27 @@ def wipe_after_joining_again(f, office_has_heard):
     f.require(tablet.start().sync(20), f"set-up: it has not joined again: {errors(tablet)}")
     if office_has_heard:
         f.sync(second)
-    office.rows(WIPE)
+    office.rows(order)
     second.heal()
     f.sync(second)
-    is_wiped(f, tablet)
+    return tablet
 
 
-@expected_failure
 @case("hole", "SHUNT-13")
 def wipe_reaches_a_tablet_that_has_joined_again_at_a_depot_out_of_reach(f):
-    wipe_after_joining_again(f, office_has_heard=False)
+    is_wiped(f, after_joining_again(f, office_has_heard=False))
 
 
 @case("held")
 def wipe_reaches_a_tablet_that_is_known_to_have_joined_again(f):
-    wipe_after_joining_again(f, office_has_heard=True)
+    is_wiped(f, after_joining_again(f, office_has_heard=True))
+
+
+@case("held", "SHUNT-13")
+def revocation_with_no_wipe_erases_no_tablet_that_has_joined_again_out_of_reach(f):
+    tablet = after_joining_again(f, office_has_heard=False, order=REVOKE)
+    f.require(until(lambda: "revoked" in str(errors(tablet)), 30), "set-up: it is not shut out")
+    f.expect(not until(lambda: tablet.proc.poll() is not None, 6), "kept: it is wiped")
 
 
 def wipe_after_a_try(f, invite_is_spare):

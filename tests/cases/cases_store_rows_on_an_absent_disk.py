@@ -56,7 +56,7 @@ def linked_rows_are_used_if_their_disk_is_there(f):
     linked(f, False)
 
 
-def two_depots_on_one_store(f, is_absent):
+def two_depots_on_one_store(f, is_absent, stray=None):
     """Each has a commit that the other lacks."""
     depot = f.add("depot")
     depot.run([*READINGS, insert(1, 1000)])
@@ -69,6 +69,8 @@ def two_depots_on_one_store(f, is_absent):
         node.stop()
         shutil.move(node.dir / "rows", f.dir / f"{node.name}-disk")
         (node.dir / "rows").mkdir()
+        if stray:
+            (node.dir / "rows" / stray).touch()
     office.heal()
     for node in f.nodes * is_absent:
         start_in_vain(node)
@@ -99,3 +101,8 @@ def depots_keep_their_mounted_rows_after_a_start_without_them(f):
 @case("held")
 def depots_keep_their_mounted_rows_if_those_are_there(f):
     two_depots_on_one_store(f, False)
+
+
+@case("loss", "TALLY-8")
+def depots_keep_their_mounted_rows_after_a_start_on_a_mount_point_with_a_stray_file(f):
+    two_depots_on_one_store(f, True, stray="NOT_MOUNTED")

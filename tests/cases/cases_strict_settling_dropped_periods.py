@@ -1,5 +1,5 @@
 """A regional depot has the only copy of a strict transaction, and drops a period that it wrote."""
-from rig import answer, case, expected_failure
+from rig import answer, case
 from steps_ageing import RULES, SCHEMA, Calendar, work
 from steps_strict import commit_unconfirmed, restart
 from steps_sync import comes_to
@@ -24,7 +24,6 @@ def settles_late(f, kept_on_depots):
     comes_to(f, "settled", office, "SELECT (SELECT note FROM assets WHERE id = 3), (SELECT count(*) FROM visits)", [("1", "1")], 20)
 
 
-@expected_failure
 @case("loss", "TALLY-7")
 def copy_in_doubt_can_be_settled_after_its_period_was_due_to_be_dropped(f):
     settles_late(f, "interval '0 weeks'")

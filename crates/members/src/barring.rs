@@ -3,6 +3,7 @@
 //! It revokes the invites that the node is known to have used. But the node may have joined again at a depot that has not said
 //! so yet. So it also *bars* the node's key from every invite that was made before it. A depot that finds such an invite on
 //! record revokes that too, since the lapsing of rights, hearsay and earlier releases go by the invite's own row.
+//! An order to wipe names one invite, so the depot that gave one with the bar repeats it for such an invite.
 //!
 //! The times are in microseconds, and follow what their depots knew: a bar is later than each invite in sight of it, and an invite
 //! no earlier than each bar. So the clocks decide only between depots that were apart, and for the invites of earlier releases.
@@ -10,10 +11,10 @@
 use siding_store::{Document, NodeId};
 
 use crate::certificate::{Claim, InviteId};
-use crate::layout::{self, Kind, decode, invite_row};
+use crate::layout::{self, Kind, decode, invite_row, node_row};
 use crate::membership::Change;
 use crate::roster::History;
-use crate::{Credential, Membership, Result, Roster};
+use crate::{Credential, Membership, Refusal, Result, Roster, WipeOrder};
 
 /// When the invite of this row was made.
 fn made_at(row: &Document) -> Option<u64> {
@@ -61,6 +62,27 @@ impl Roster {
         Ok(barred)
     }
 
+    /// The invites on record that `node` is barred from and that have no order to wipe, if `depot` gave one with that bar.
+    /// No other depot signs those, since an order ends with its signer's revocation.
+    pub(crate) fn unwiped_invites(&self, node: NodeId, depot: NodeId) -> Result<Vec<InviteId>> {
+        let (history, row) = (self.history(node)?, self.document(node_row(node))?);
+        let barred_in = row.cell(layout::BARRED).map(|it| it.version.transaction());
+        let (mut is_ordered, mut unwiped) = (false, Vec::new());
+        for invite in history.certificates.iter().map(|it| it.claim.invite) {
+            let row = self.document(invite_row(invite))?;
+            if let Some(cell) = row.cell(layout::WIPE) {
+                is_ordered |= Some(cell.version.transaction()) == barred_in
+                    && WipeOrder::in_row(&row).is_some_and(|it| it.signer() == depot);
+            } else if self.is_barred(&history, invite)?
+                && matches!(self.objection(invite, node)?, None | Some(Refusal::Revoked))
+            {
+                unwiped.push(invite);
+            }
+        }
+        unwiped.retain(|_| is_ordered);
+        Ok(unwiped)
+    }
+
     fn may_revoke(&self) -> Result<bool> {
         let own = self.local()?;
         Ok(own.is_some_and(|own| own.rights.members && own.shut_out.is_none()))
@@ -103,6 +125,13 @@ impl Membership {
         for node in nodes {
             for invite in roster.barred_invites(node)? {
                 change.state(invite_row(invite), layout::REVOKED, &());
+            }
+            for invite in roster.unwiped_invites(node, self.store.node())? {
+                let row = invite_row(invite);
+                change.wipe(
+                    row,
+                    &WipeOrder::new(node, row, roster.credential()?, self.store.key()),
+                );
             }
         }
         self.commit(change)

@@ -58,7 +58,7 @@ struct Listing {
     handing_over: BTreeMap<NodeId, ScopeSet>,
     /// The depots that are shut out or replaced.
     former_depots: BTreeSet<NodeId>,
-    /// The nodes that are barred from an invite on record which has yet to be revoked.
+    /// The nodes that are barred from an invite on record which has yet to be revoked, or to get this node's order to wipe.
     barred: BTreeSet<NodeId>,
     /// A policy outlasts its setter.
     policies: BTreeMap<NodeId, StatedPolicy>,
@@ -121,7 +121,10 @@ impl Directory {
         self.editions.namesakes += u64::from(nodes.contains(&own));
         let mut changes_census = false;
         for member in &members {
-            if member.shut_out.is_some() && !roster.barred_invites(member.node)?.is_empty() {
+            if member.shut_out.is_some()
+                && !(roster.barred_invites(member.node)?.is_empty()
+                    && roster.unwiped_invites(member.node, own)?.is_empty())
+            {
                 self.listing.barred.insert(member.node);
             } else {
                 self.listing.barred.remove(&member.node);

@@ -37,13 +37,14 @@ fn holders_claim(row: &Document) -> Option<Claim> {
 }
 
 impl Roster {
-    /// All but the founder's own, and those that were cancelled unused. The oldest comes first.
+    /// All but the founder's own, and the unused ones that were cancelled or whose issuers are shut out. The oldest comes first.
     pub fn invites(&self) -> Result<Vec<ListedInvite>> {
         let mut invites = Vec::new();
         for row in self.snapshot.rows(layout::INVITES).documents() {
             let (key, row) = row?;
             invites.extend(match holders_claim(&row) {
                 Some(claim) => self.used_invite(&claim, &row)?,
+                None if self.has_lost_issuer(&row)? => None,
                 None => unused_invite(key.row, &row),
             });
         }
@@ -62,6 +63,16 @@ impl Roster {
             }
         }
         Ok(enrolments)
+    }
+
+    fn has_lost_issuer(&self, row: &Document) -> Result<bool> {
+        // A booking may have been stated again by another depot, but it is all that an invite of 0.6.0 has.
+        let stated = row.cell(layout::OFFERED).or(row.cell(layout::BOOKING));
+        let Some(seal) = stated.and_then(|it| it.seal.as_ref()) else {
+            return Ok(false);
+        };
+        let issuer = self.member(seal.signer)?;
+        Ok(issuer.is_some_and(|it| it.shut_out.is_some()))
     }
 
     fn used_invite(&self, claim: &Claim, row: &Document) -> Result<Option<ListedInvite>> {

@@ -990,7 +990,7 @@ impl Change {
     }
 
     /// It replaces an earlier order, whose signer may have been revoked since.
-    fn wipe(&mut self, invite: RowKey, order: &WipeOrder) {
+    pub(crate) fn wipe(&mut self, invite: RowKey, order: &WipeOrder) {
         self.state(invite, layout::WIPE, order);
         self.replaced.insert((invite, layout::WIPE));
     }

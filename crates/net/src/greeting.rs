@@ -178,7 +178,13 @@ impl Notice {
             | Self::Restriction { .. }
             | Self::Absorbed { .. }
             | Self::Outdated { .. }
-            | Self::Safety { .. } => Level::FIRST,
+            | Self::Safety(
+                SafetyNotice::Question(..)
+                | SafetyNotice::Voucher(_)
+                | SafetyNotice::Leave { .. }
+                | SafetyNotice::Word { .. },
+            ) => Level::FIRST,
+            Self::Safety(SafetyNotice::Halt { .. }) => Level::THIRD,
             Self::Office(notice) => notice.level(),
         }
     }

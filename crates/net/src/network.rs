@@ -265,6 +265,7 @@ impl Network {
             let keys = newcomers.iter().map(|(key, _)| **key).collect();
             node.membership.roster().require_one_key(name, keys)?;
         }
+        let is_over = || node.is_stopping.load(Ordering::Relaxed) || is_cancelled();
         let mut _turn = None;
         if last == LastFullDepot::Keep && node.authority.may_revoke(node.id) {
             let roster = node.membership.roster();
@@ -278,8 +279,14 @@ impl Network {
             if named.iter().any(|it| node.holds_everything(*it)) {
                 last.check((&roster, node.id), &named)?;
             }
-            let is_over = || node.is_stopping.load(Ordering::Relaxed) || is_cancelled();
             _turn = retirement::require_words(node, name, &named, &is_over)?;
+        } else if remains == Remains::Wipe
+            && node.authority.may_revoke(node.id)
+            && node.holds_everything(node.id)
+        {
+            let mut named = node.membership.roster().named(name).unwrap_or_default();
+            named.remove(&node.id);
+            retirement::halt(node, &named, &is_over);
         }
         // A depot's invites, and the guard for the last full one, go by the roster alone.
         let named = node.membership.roster().named(name).unwrap_or_default();

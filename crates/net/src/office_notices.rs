@@ -1,10 +1,10 @@
 //! What nodes tell each other for the office's view of the fleet. None of it is sent to 0.6.0.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use siding_members::Level;
-use siding_store::{BlobId, NodeId, ScopeId};
+use siding_store::{BlobId, Dependency, NodeId, ScopeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum OfficeNotice {
@@ -26,6 +26,19 @@ pub enum OfficeNotice {
     AskWhatIsOwed(i64),
     /// Of what that question was about, it owes no row, and only these files. Unless there are none, another follows once that is so.
     Owes(i64, Vec<BlobId>),
+    /// It holds for all that the sender says of that node's work from now on, until the next. There is none at first.
+    Proviso(NodeId, Proviso),
+}
+
+/// The part of an author's work that its mark does not bring along. A full depot must have that too.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Proviso {
+    /// Its last writes in the scopes that it has handed over.
+    pub(crate) writes: Vec<Dependency>,
+    /// Its seat and the number of its latest change of scopes, once it has handed over all that it has lost by then.
+    pub(crate) terms: Option<(u64, Option<u32>)>,
+    /// Its attachments that no keeper had.
+    pub(crate) files: BTreeSet<BlobId>,
 }
 
 impl OfficeNotice {
@@ -38,7 +51,7 @@ impl OfficeNotice {
             | Self::CutOff(_)
             | Self::AskForClock
             | Self::Clock(_) => Level::SECOND,
-            Self::AskWhatIsOwed(_) | Self::Owes(..) => Level::THIRD,
+            Self::AskWhatIsOwed(_) | Self::Owes(..) | Self::Proviso(..) => Level::THIRD,
         }
     }
 }

@@ -144,6 +144,16 @@ impl Node {
         self.describe_copies(self.clerk.prepared_transactions()?)
     }
 
+    /// Whether a transaction in doubt writes a period that this node still shows and is due to drop. It could not be settled afterwards.
+    pub fn has_doubt_in_past_period(&self) -> Result<bool> {
+        let Some(own) = self.authority.member(self.id) else {
+            return Ok(false);
+        };
+        let (due, shown) = (&own.holdings, self.store.snapshot().shown_scopes());
+        let is_past = |it| shown.contains(it) && !due.contains(it) && due.has_region_of(it);
+        Ok(self.clerk.scopes_in_doubt()?.into_iter().any(is_past))
+    }
+
     pub fn interrupted_commits(&self) -> Result<Vec<InDoubt>> {
         let mut copies = self.clerk.stored_transactions()?;
         copies.retain(|copy| copy.is_interrupted);

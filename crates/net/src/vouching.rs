@@ -18,6 +18,8 @@ pub enum SafetyNotice {
     Leave { id: u64, remaining: Vec<NodeId> },
     /// The answer to that, which is `None` for yes.
     Word { id: u64, risk: Option<Risk> },
+    /// To a depot that is to be wiped by force: take no more work, and give a `Word` once the others have what you have.
+    Halt { id: u64 },
 }
 
 /// Why something is not safe.

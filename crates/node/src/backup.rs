@@ -70,10 +70,18 @@ pub fn answer(
                  `incomplete` entry in siding.conflicts"
             );
         }
+        // Damage that has left no trace may have taken the record too. The node then still needs a backup, but that must not pass
+        // for one which a script may put in the place of the last.
+        let may_lack_rows = is_backup && network.is_backup_a_loss(&saved.snapshot, true)?;
+        let is_durable = answer.keep()?;
+        ensure!(
+            !may_lack_rows,
+            "the backup was written and can be restored, but this node has lost rows to damage that earlier backups may have, \
+             perhaps as the only copy, so keep those. Restore one, or give the rows up by dismissing the `incomplete` entry in \
+             siding.conflicts"
+        );
         // Authors let go of an attachment on the word of a backup, so one into a pipe does not count.
-        if answer.keep()?
-            && let Some(latest) = &mut latest
-        {
+        if is_durable && let Some(latest) = &mut latest {
             **latest = saved.snapshot.sequence();
             let has_blob = |id| saved.has_blob(id);
             // A full disk is no reason to fail a backup. The authors only keep their copies longer.

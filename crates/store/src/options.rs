@@ -30,6 +30,10 @@ pub struct Options {
     pub key: Option<[u8; 32]>,
 }
 
+impl Options {
+    pub const DEFAULT_HISTORY_DAYS: u32 = 30;
+}
+
 impl Default for Options {
     fn default() -> Self {
         let threads = std::thread::available_parallelism()
@@ -39,7 +43,7 @@ impl Default for Options {
             cache_bytes: 256 << 20,
             threads,
             small_rows: 512,
-            history_days: 30,
+            history_days: Self::DEFAULT_HISTORY_DAYS,
             history_bytes: None,
             cut_rows: 2048,
             cut_bytes: None,

@@ -49,6 +49,7 @@ mod solitude;
 mod spared;
 mod successors;
 mod tend;
+mod undo_days;
 mod vouching;
 mod wants;
 mod window;
@@ -126,8 +127,6 @@ struct State {
     blobs: Arc<Blobs>,
     role: Role,
     is_depot: bool,
-    /// Whether it keeps no history.
-    is_forgetful: bool,
     /// Those that this node is to hold, as of the last round of tending.
     scopes: ScopeSet,
     links: BTreeMap<LinkId, Link>,
@@ -205,7 +204,6 @@ impl Exchange {
                 ..Role::default()
             },
             is_depot: false,
-            is_forgetful: rowless::is_forgetful(&store),
             bases: similar::Bases::default(),
             scopes: ScopeSet::only([]),
             links: BTreeMap::new(),

@@ -129,6 +129,17 @@ pub enum Message {
         /// The transaction.
         id: Version,
     },
+    /// `Prepare`, with what proves to other nodes whose transaction it is if the peer has to settle it.
+    PrepareAs {
+        /// The transaction.
+        id: Version,
+        /// How many rows all its parts have.
+        rows: u64,
+        /// What it may have seen.
+        after: Vec<Dependency>,
+        /// That of its author's [`Origin`](siding_store::Origin).
+        nonce: u64,
+    },
 }
 
 impl Message {
@@ -150,6 +161,7 @@ pub(crate) fn level_of(frame: &[u8]) -> Result<Level> {
         | Message::Enquire { .. }
         | Message::NoRoom { .. }
         | Message::Forgotten { .. } => Level::FIRST,
+        Message::PrepareAs { .. } => Level::THIRD,
     })
 }
 

@@ -9,6 +9,7 @@ pub(crate) mod delivered;
 pub(crate) mod events;
 mod ledger;
 mod marks;
+mod provisos;
 mod witnesses;
 
 use std::sync::Arc;
@@ -59,6 +60,7 @@ pub(crate) struct Lane {
     to_send: tokio::sync::Mutex<mpsc::Receiver<OfficeNotice>>,
     pub marks: marks::Lane,
     authors_word: authors_word::Lane,
+    provisos: provisos::Lane,
     events: events::Lane,
     witnesses: witnesses::Lane,
     is_peer_cut_off: AtomicBool,
@@ -72,6 +74,7 @@ impl Default for Lane {
             to_send: to_send.into(),
             marks: marks::Lane::default(),
             authors_word: authors_word::Lane::default(),
+            provisos: provisos::Lane::default(),
             events: events::Lane::default(),
             witnesses: witnesses::Lane::default(),
             is_peer_cut_off: AtomicBool::new(false),
@@ -136,6 +139,7 @@ pub(crate) async fn hear(
         OfficeNotice::Marks(marks) => lane.marks.hear_answer(marks),
         OfficeNotice::AskWhatIsOwed(at) => lane.authors_word.hear_question(at),
         OfficeNotice::Owes(at, files) => lane.authors_word.hear_answer(at, files),
+        OfficeNotice::Proviso(author, proviso) => lane.provisos.hear(node, author, &proviso),
         OfficeNotice::AskForClock => lane.witnesses.hear_question(),
         OfficeNotice::Clock(reading) => lane.witnesses.hear_answer(reading),
         OfficeNotice::EventSums(sums) => lane.events.hear_sums(sums),

@@ -1,17 +1,18 @@
 //! A depot is revoked only on its own word that all which it has is [safe](super::safety) without it.
 //!
 //! Nobody else knows what it has. Only the operator can tell a dead depot from an absent one, and says so with `force`, which skips this.
+//! A wipe cannot be taken back, so even a forced one first [halts](halt) a depot that is in reach, and gives it a few seconds to deliver.
 //!
 //! The word must stay true until the depot is switched off, and it may never hear of its revocation. So it stops taking work first: no
 //! client's commit, no hand-over and no strict copy. That outlasts a restart, and ends only once it knows that it has not been revoked.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use siding_members::Error;
+use siding_members::{Error, Level, Member, Refusal};
 use siding_store::{NodeId, Store};
 use siding_sync::Authority;
 use siding_transport::timer;
@@ -36,7 +37,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Retirement {
     /// Held from asking for a word until the revocation is written.
     turn: Mutex<()>,
-    awaited: Mutex<Option<AwaitedWord>>,
+    /// The answers, by the depot and the id of its question.
+    awaited: Mutex<BTreeMap<(NodeId, u64), Option<Word>>>,
     /// Counts the times that this node has been asked to leave. Each calls the last off.
     requests: AtomicU64,
     /// Held while this node works its word out.
@@ -54,11 +56,7 @@ struct GivenWord {
     at: Instant,
 }
 
-struct AwaitedWord {
-    depot: NodeId,
-    id: u64,
-    answer: Option<Result<(), Risk>>,
-}
+type Word = Result<(), Risk>;
 
 impl Retirement {
     pub fn load(store: &Store) -> Self {
@@ -81,10 +79,8 @@ impl Retirement {
     }
 
     pub fn hear_word(&self, peer: NodeId, id: u64, risk: Option<Risk>) {
-        if let Some(awaited) = &mut *self.awaited.lock()
-            && (awaited.depot, awaited.id) == (peer, id)
-        {
-            awaited.answer = Some(risk.map_or(Ok(()), Err));
+        if let Some(answer) = self.awaited.lock().get_mut(&(peer, id)) {
+            *answer = Some(risk.map_or(Ok(()), Err));
         }
     }
 }
@@ -120,52 +116,75 @@ pub(crate) fn require_words<'a>(
         connection.map(|it| it.line.reading().heard_at)
     });
     for depot in leaving {
-        let word = ask_for_word(node, depot.node, &remaining, is_cancelled);
+        let remaining = remaining.clone();
+        let question = |id| SafetyNotice::Leave { id, remaining };
+        let connection = node.peers.lock().connection_to(depot.node).cloned();
+        let word = connection.and_then(|it| ask_for_word(node, &it, question, is_cancelled));
         word.ok_or_else(|| Error::AbsentDepot(name.to_owned()))?
             .map_err(refusal)?;
     }
     Ok(Some(turn))
 }
 
-/// `None` if `depot` is out of reach.
+/// Has the depots among `named` that are in reach stop taking work, and waits a few seconds at most for them to deliver what they have.
+pub(crate) fn halt(node: &Node, named: &BTreeSet<NodeId>, is_cancelled: &dyn Fn() -> bool) {
+    for &depot in named.iter().filter(|it| node.is_depot(**it)) {
+        let connection = node.peers.lock().connection_to(depot).cloned();
+        let Some(connection) = connection.filter(|it| it.agreement.level >= Level::THIRD) else {
+            continue;
+        };
+        let began = Instant::now();
+        let is_over = || {
+            let is_heard = connection.line.reading().heard_at > began;
+            let crossing = CROSSING_PATIENCE * u32::from(is_heard);
+            began.elapsed() > ANSWER_PATIENCE + crossing || is_cancelled()
+        };
+        if ask_for_word(node, &connection, |id| SafetyNotice::Halt { id }, &is_over) != Some(Ok(()))
+        {
+            tracing::warn!(
+                %depot,
+                hint = "without `force`, the call waits until that is safe",
+                "a depot is being wiped that may have work which no other has"
+            );
+        }
+    }
+}
+
+/// `None` if the depot has gone out of reach.
 fn ask_for_word(
     node: &Node,
-    depot: NodeId,
-    remaining: &[NodeId],
+    connection: &Arc<Connection>,
+    question: impl FnOnce(u64) -> SafetyNotice,
     is_cancelled: &dyn Fn() -> bool,
-) -> Option<Result<(), Risk>> {
-    let connection = node.peers.lock().connection_to(depot).cloned()?;
-    let (id, answer, asked_at) = (rand::random(), None, Instant::now());
-    *node.retirement.awaited.lock() = Some(AwaitedWord { depot, id, answer });
-    let remaining = remaining.to_vec();
-    connection
-        .safety
-        .send(SafetyNotice::Leave { id, remaining });
-    loop {
-        if let Some(answer) = node.retirement.awaited.lock().as_ref()?.answer {
-            return Some(answer);
-        }
+) -> Option<Word> {
+    let (awaited, id, asked_at) = (&node.retirement.awaited, rand::random(), Instant::now());
+    let key = (connection.peer, id);
+    awaited.lock().insert(key, None);
+    connection.safety.send(question(id));
+    while awaited.lock()[&key].is_none() {
         let is_connected = node
             .connections()
             .iter()
-            .any(|it| Arc::ptr_eq(it, &connection));
+            .any(|it| Arc::ptr_eq(it, connection));
         let silence = connection.line.reading().heard_at.max(asked_at).elapsed();
         if !is_connected
             || connection.line.is_silent() && silence > LONGEST_SILENCE
             || is_cancelled()
         {
-            return None;
+            break;
         }
         std::thread::sleep(POLL_INTERVAL);
     }
+    awaited.lock().remove(&key).flatten()
 }
 
 /// The leaving depot's part. The vouchers that it waits for may come by the same connection, so it answers from another thread.
+/// It is told which depots are `remaining`, unless it is to leave by force.
 pub(super) fn hear_leave(
     node: &Arc<Node>,
     from: &Arc<Connection>,
     id: u64,
-    remaining: Vec<NodeId>,
+    remaining: Option<Vec<NodeId>>,
 ) {
     let (node, from) = (node.clone(), from.clone());
     if !node.authority.may_revoke(from.peer) {
@@ -175,7 +194,7 @@ pub(super) fn hear_leave(
     let request = node.retirement.requests.fetch_add(1, Ordering::AcqRel) + 1;
     tokio::task::spawn_blocking(move || {
         let is_superseded = || node.retirement.requests.load(Ordering::Acquire) != request;
-        let risk = give_word(&node, from.peer, &remaining, &is_superseded).err();
+        let risk = give_word(&node, from.peer, remaining.as_deref(), &is_superseded).err();
         from.safety.send(SafetyNotice::Word { id, risk });
     });
 }
@@ -183,11 +202,15 @@ pub(super) fn hear_leave(
 fn give_word(
     node: &Arc<Node>,
     asker: NodeId,
-    remaining: &[NodeId],
+    remaining: Option<&[NodeId]>,
     is_cancelled: &dyn Fn() -> bool,
-) -> Result<(), Risk> {
+) -> Word {
     let _answering = node.retirement.answering.lock();
-    let risk = try_to_give_word(node, asker, remaining, is_cancelled).unwrap_or_else(|error| {
+    let risk = match remaining {
+        Some(remaining) => try_to_give_word(node, asker, remaining, is_cancelled),
+        None => stop_and_deliver(node, asker, is_cancelled),
+    };
+    let risk = risk.unwrap_or_else(|error| {
         tracing::warn!(%error, hint = "check the disk", "could not tell whether this depot may be revoked");
         Some(Risk::Unknown)
     });
@@ -212,6 +235,34 @@ fn try_to_give_word(
     if let Some(risk) = risk_of_leaving(node, remaining, is_cancelled)? {
         return Ok(Some(risk));
     }
+    promise(node, asker)?;
+    Ok(None)
+}
+
+fn stop_and_deliver(
+    node: &Arc<Node>,
+    asker: NodeId,
+    is_cancelled: &dyn Fn() -> bool,
+) -> Result<Option<Risk>> {
+    node.store.stop_taking_work();
+    promise(node, asker)?;
+    let effort = Effort {
+        is_cancelled,
+        ..Effort::of(RETRY_PAUSE)
+    };
+    let safety = Safety::new(node, effort).without_this_node();
+    let safety = safety.content_with_one_copy();
+    let (claim, began) = (Claim::of_node(node)?, Instant::now());
+    loop {
+        let risk = safety.risk_to(&claim)?;
+        if risk.is_none() || began.elapsed() > CROSSING_PATIENCE || is_cancelled() {
+            return Ok(risk);
+        }
+        std::thread::sleep(RETRY_PAUSE);
+    }
+}
+
+fn promise(node: &Node, asker: NodeId) -> Result<()> {
     let (promise, at) = (
         (asker, node.membership.roster().own_seat()?),
         Instant::now(),
@@ -219,7 +270,16 @@ fn try_to_give_word(
     // A depot whose disk is full may well be the one to retire.
     local::write_if_possible(&node.store, local::WORD, &Some(promise))?;
     *node.retirement.given.lock() = Some(GivenWord { promise, at });
-    Ok(None)
+    Ok(())
+}
+
+/// No peer takes a revoked depot's commits. Unlike a tablet's clients, a depot's have no cause to doubt that theirs are delivered.
+pub(crate) fn review_revocation(node: &Node) {
+    let own = node.authority.member(node.id);
+    let reason = |it: &Member| it.shut_out.or_else(|| node.authority.expelled_for(node.id));
+    let is_revoked =
+        own.is_some_and(|it| it.role().is_depot() && reason(&it) == Some(Refusal::Revoked));
+    node.store.set_revoked(is_revoked);
 }
 
 /// Has a depot that has given its word take work again, once it knows that it is still in the fleet.

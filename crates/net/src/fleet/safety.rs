@@ -77,6 +77,8 @@ pub struct Safety<'a> {
     counts_regional: bool,
     /// Whether a depot that does not answer is taken at its last word.
     trusts_absent: bool,
+    /// Whether one depot is enough, although that is not safe.
+    takes_one_copy: bool,
 }
 
 impl<'a> Safety<'a> {
@@ -88,6 +90,7 @@ impl<'a> Safety<'a> {
             counts_itself: true,
             counts_regional: true,
             trusts_absent: false,
+            takes_one_copy: false,
         }
     }
 
@@ -105,6 +108,14 @@ impl<'a> Safety<'a> {
         }
     }
 
+    /// For an act that goes ahead whatever the answer, and only waits for what is on its way.
+    pub(crate) fn content_with_one_copy(self) -> Self {
+        Self {
+            takes_one_copy: true,
+            ..self
+        }
+    }
+
     /// For an act that takes the regional depots' copies too.
     pub fn on_full_depots(self) -> Self {
         Self {
@@ -115,6 +126,10 @@ impl<'a> Safety<'a> {
 
     /// For these lanes up to these positions, with their ordinary large values.
     pub fn risk_to_heads(&self, heads: &[Dependency]) -> Result<Option<Risk>> {
+        // No head tells of such a copy.
+        if self.node.has_doubt_in_past_period()? {
+            return Ok(Some(Risk::InDoubt));
+        }
         let (claim, deadline) = (Claim::of_heads(heads.iter().copied()), self.deadline());
         loop {
             let risk = self.risk_to(&claim)?;
@@ -187,7 +202,7 @@ impl<'a> Safety<'a> {
             if self.counts(node.id, page.scope) {
                 own.push(keeping::kept_here(node, page)?);
             }
-            if judge(page, &own).is_some() {
+            if self.judge(page, &own).is_some() {
                 let others = self.other_depots_of(page.scope)?;
                 let is_asked = !others.is_empty()
                     && (node.vouchers.was_asked_since(page, fresh_from) || post::ask(node, page));
@@ -203,7 +218,7 @@ impl<'a> Safety<'a> {
                 let mut answers = node.vouchers.answers(node, page, &others, since);
                 let have_all_answered = answers.len() == others.len();
                 answers.extend(own.iter().cloned());
-                match judge(page, &answers) {
+                match self.judge(page, &answers) {
                     None => break,
                     risk if have_all_answered || is_over => return Ok(risk),
                     Some(_) => node.vouchers.arrivals.wait(seen, POLL_INTERVAL),
@@ -211,6 +226,16 @@ impl<'a> Safety<'a> {
             }
         }
         Ok(None)
+    }
+
+    fn judge(&self, page: &Page, answers: &[Vec<Kept>]) -> Option<Risk> {
+        if !self.takes_one_copy {
+            return judge(page, answers);
+        }
+        let is_nowhere = |index: usize| answers.iter().all(|it| it[index] == Kept::Not);
+        (0..page.entries.len())
+            .any(is_nowhere)
+            .then_some(Risk::OnNoDepot)
     }
 
     /// Whether the copy of `scope` that `depot` has is one of those that make it safe.

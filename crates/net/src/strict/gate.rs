@@ -232,6 +232,7 @@ impl Waiter {
                     node: dial.node,
                     channel,
                     peer_applied,
+                    level: connection.map(|it| it.agreement.level).unwrap_or_default(),
                 },
             )
         });

@@ -120,22 +120,27 @@ impl NewWriters {
         if needed().all(|origin| entries(there).any(|it| it == *origin)) {
             return Ok(None);
         }
-        let bytes = |it: &Origin| it.node.0.into_iter().chain(it.nonce.to_be_bytes());
-        // Its time only counts up, so nodes that know the same write the same.
-        let earlier = there.map_or(0, |it| it.version.time.micros);
-        Ok(Some(Cell {
-            scope: home,
-            column: ColumnId::AUTHORS,
-            version: Version {
-                time: HybridTimestamp::at(earlier.saturating_add(1)),
-                author: WriterId::MIN,
-            },
-            place: Dot::PENDING,
-            erased: false,
-            value: CellValue::from_iter(needed().flat_map(bytes)),
-            seal: None,
-            edit: None,
-        }))
+        Ok(Some(list_after(there, home, needed().copied())))
+    }
+}
+
+/// The list that takes the place of the one that is `there` in `home`.
+fn list_after(there: Option<&Cell>, home: ScopeId, authors: impl Iterator<Item = Origin>) -> Cell {
+    let bytes = |it: Origin| it.node.0.into_iter().chain(it.nonce.to_be_bytes());
+    // Its time only counts up, so nodes that know the same write the same.
+    let earlier = there.map_or(0, |it| it.version.time.micros);
+    Cell {
+        scope: home,
+        column: ColumnId::AUTHORS,
+        version: Version {
+            time: HybridTimestamp::at(earlier.saturating_add(1)),
+            author: WriterId::MIN,
+        },
+        place: Dot::PENDING,
+        erased: false,
+        value: CellValue::from_iter(authors.flat_map(bytes)),
+        seal: None,
+        edit: None,
     }
 }
 
@@ -144,6 +149,26 @@ fn values_in(row: &Document, scope: ScopeId) -> impl Iterator<Item = &Cell> {
 }
 
 impl Snapshot {
+    /// Has a `change` to the row `stored`, which is committed in its `author`'s stead, name that wherever no head does.
+    pub fn list_author(
+        &self,
+        author: Origin,
+        stored: &Document,
+        change: &mut Document,
+    ) -> Result<()> {
+        for home in Vec::from_iter(change.scopes()) {
+            let there = stored.cell_in(home, ColumnId::AUTHORS);
+            if values_in(change, home).next().is_some()
+                && self.head(home, author.writer())?.is_none()
+                && entries(there).all(|it| it != author)
+            {
+                let authors = entries(there).take(AUTHORS_MAX - 1).chain([author]);
+                change.join_cell(list_after(there, home, authors));
+            }
+        }
+        Ok(())
+    }
+
     /// The list that a row lacks because a release before 0.5.0 has moved it.
     pub fn missing_list_of_authors(&self, row: &Document) -> Result<Option<Cell>> {
         match row.scope().filter(|_| row.has_fragments()) {

@@ -8,6 +8,7 @@
 //! rows/returning/   was rows/damaged, and is being emptied into rows/
 //! ```
 
+use std::ffi::OsStr;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -16,6 +17,7 @@ use siding_disk::{Error, Result};
 use siding_platform::files::sync_directory;
 
 use crate::rocks::data_directory::{Folder, KEY_FILE};
+use crate::rocks::watermark::{LIST_PREFIX, SPARE_LIST, WATERMARK};
 
 const DAMAGED: &str = "damaged";
 const LEAVING: &str = "leaving";
@@ -37,17 +39,20 @@ impl Folder {
         self.rows().join(LEAVING).exists() || self.damaged().exists()
     }
 
-    /// Fails if `rows` looks like a link to a disk that is absent, or like its empty mount point. Were that set aside, the real
-    /// database would pass for a peer's copy once it is back, and be discarded.
+    /// Fails if `rows` looks like a link to a disk that is absent, or like its mount point, which may have stray files. Were that set
+    /// aside, the real database would pass for a peer's copy once it is back, and be discarded.
     pub(crate) fn require_disk_of_rows(&self) -> Result<()> {
         let rows = self.rows();
         let is_absent = match fs::read_dir(&rows) {
-            Ok(mut entries) => entries.next().is_none() && !self.damaged().exists(),
+            Ok(mut entries) => {
+                !entries.any(|it| it.is_err() || it.is_ok_and(|it| is_ours(&it.file_name())))
+                    && !self.damaged().exists()
+            }
             Err(error) => error.kind() == io::ErrorKind::NotFound && rows.is_symlink(),
         };
         if is_absent && self.has(KEY_FILE) {
             return Err(Error::Io(format!(
-                "{} is empty or leads nowhere. Mount its disk. If the database is gone for good, remove that name, and the node refills from a peer",
+                "{} has no database or leads nowhere. Mount its disk. If the database is gone for good, remove that name, and the node refills from a peer",
                 rows.display()
             )));
         }
@@ -125,6 +130,18 @@ impl Folder {
         sync_directory(parent)?;
         self.sync()
     }
+}
+
+/// Whether an entry of `rows` with this name shows that a database has been there.
+fn is_ours(name: &OsStr) -> bool {
+    let name = name.to_string_lossy();
+    let is_numbered = name.rsplit_once('.').is_some_and(|(stem, kind)| {
+        ["sst", "log", "seg"].contains(&kind)
+            && stem.bytes().all(|it| it.is_ascii_digit() || it == b'-')
+    });
+    is_numbered
+        || name.starts_with(LIST_PREFIX)
+        || ["CURRENT", WATERMARK, SPARE_LIST, LEAVING, RETURNING].contains(&&*name)
 }
 
 fn free_name(parent: &Path) -> PathBuf {

@@ -7,7 +7,7 @@ use crate::size::Size;
 /// A writer for each [`Size`].
 #[derive(Clone, Copy)]
 pub(crate) struct Writers {
-    origins: [Origin; 3],
+    pub(crate) origins: [Origin; 3],
     pub(crate) ids: [WriterId; 3],
     /// The author of new [edits](crate::Edit). It is the first writer until it is [renewed](Self::renew_editor).
     pub(crate) editor: WriterId,

@@ -10,6 +10,7 @@ use crate::store::Store;
 #[derive(Default)]
 pub(crate) struct Intake {
     is_stopped: AtomicBool,
+    is_revoked: AtomicBool,
     /// Each client's commit holds it from beginning to end.
     commits: RwLock<()>,
 }
@@ -24,6 +25,12 @@ impl Intake {
     }
 
     fn check(&self) -> Result<()> {
+        if self.is_revoked.load(Ordering::SeqCst) {
+            return Err(Error::Refused(
+                "this depot has been revoked, and takes no more writes; write on another node, or start it with a new invite"
+                    .to_owned(),
+            ));
+        }
         if self.is_stopped.load(Ordering::SeqCst) {
             return Err(Error::Refused(
                 "this depot is being retired, and takes no more writes; write on another node"
@@ -43,6 +50,11 @@ impl Store {
 
     pub fn resume_taking_work(&self) {
         self.intake.is_stopped.store(false, Ordering::SeqCst);
+    }
+
+    /// Refuses the clients' commits while this is a depot that knows of its revocation.
+    pub fn set_revoked(&self, is_revoked: bool) {
+        self.intake.is_revoked.store(is_revoked, Ordering::SeqCst);
     }
 
     /// While it does not, no peer may count on this node's copy either.

@@ -10,8 +10,8 @@
 //! finder lacks it or has left, or it has been written again. Nobody overrules a finder that is away,
 //! so two nodes that cannot reach each other do not take turns at listing it and taking it back.
 //!
-//! The entries are signed as the membership is, so no tablet can hide or fake one. Still, the list is
-//! only ever shown. Nothing that fetches, offers, evicts or collects a blob may depend on it.
+//! The entries are signed as the membership is, so no tablet can hide or fake one. Still, nothing is given up
+//! for the list: a listed blob is sought all the same, and a node that has a copy keeps it.
 
 use siding_crdt::{BlobId, Cell, ColumnId, Location, NodeId, RowId, RowKey, TableId, Version};
 use siding_disk::Result;
@@ -37,6 +37,16 @@ impl Snapshot {
             }
         }
         Ok(losses)
+    }
+
+    /// Whether the bytes of `id` are listed: under that name, or, once no row has that, under one that an undo may have given them.
+    pub fn lists_bytes_of(&self, id: BlobId) -> Result<bool> {
+        if self.row_count(LOST_BLOBS) == 0 {
+            return Ok(false);
+        }
+        let is_alike = |it: &BlobId| it.hash == id.hash;
+        Ok(self.document(row_of(id))?.value(IS_LOST) == Some(&[1])
+            || (!self.refers_to(&id)? && self.lost_blobs()?.iter().any(is_alike)))
     }
 
     /// Names one loss of a blob: this listing of it, for this write of it. `None` if the blob is not

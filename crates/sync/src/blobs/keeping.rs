@@ -62,26 +62,7 @@ impl State {
 
     /// Whether an offer need go no further than this node for a first receipt.
     pub(super) fn settles(&self, offer: &Offer) -> bool {
-        self.role.is_keeper
-            && can_settle(&self.scopes, offer)
-            && !(offer.is_orphan && self.leaves_to_full_depot(offer))
-    }
-
-    /// Whether a full depot must sign for a file with no row before this one may. A regional depot with no history would sign
-    /// without the bytes, which an undo on a full depot may need.
-    pub(super) fn leaves_to_full_depot(&self, offer: &Offer) -> bool {
-        self.is_forgetful
-            && self.scopes != ScopeSet::Everything
-            && offer.seal.is_some()
-            && !self.hears_only_limited_full_depots()
-    }
-
-    /// Such a depot is no keeper, and would never sign.
-    fn hears_only_limited_full_depots(&self) -> bool {
-        let is_full = |link: &&Link| link.is_depot && link.scopes == ScopeSet::Everything;
-        let mut full = self.links.values().filter(is_full).peekable();
-        // Until a peer has told its role, it seems neither to listen nor to keep.
-        full.peek().is_some() && full.all(|it| it.role.listens && !it.claims_to_keep)
+        self.role.is_keeper && can_settle(&self.scopes, offer)
     }
 }
 

@@ -3,7 +3,7 @@
 //! A receipt answers exactly one offer. A keeper gives it only once its own record of the file is on disk, so that no crash makes
 //! it forget what it has signed for. The holder records who has signed, and owes the file again if that keeper is lost.
 
-use siding_store::{BlobId, NodeId, ScopeSet, Snapshot, Version};
+use siding_store::{BlobId, NodeId, Snapshot, Version};
 
 use super::message::{Finding, Offer, Receipt};
 use super::records::{self, BACKUP, ROWLESS, ROWLESS_BACKUP, Record, STORED, Stage};
@@ -124,12 +124,9 @@ impl Exchange {
                 && (!reference.is_attachment || is_recorded(STORED)?)
         } else {
             finding.is_backed_up |= is_recorded(ROWLESS_BACKUP)?;
-            let is_unneeded = || is_forgetful(&self.store) && !self.is_awaited_anew(id);
-            let is_full_depot = |node| self.scopes_of(&node) == ScopeSet::Everything;
-            let is_left_to_another = !offer.first_keeper.is_some_and(is_full_depot)
-                && self.state.lock().leaves_to_full_depot(offer);
-            !is_left_to_another
-                && self.has_ended(snapshot, offer)?
+            let is_forgetful = is_forgetful(&self.store, snapshot)?;
+            let is_unneeded = || is_forgetful && !self.is_awaited_anew(id);
+            self.has_ended(snapshot, offer)?
                 && (offer.seal.is_none() || (is_recorded(ROWLESS)? && (is_here || is_unneeded())))
         };
         Ok(can_sign.then_some(finding))

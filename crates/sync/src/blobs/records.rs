@@ -14,6 +14,7 @@
 //! blobs/backup/  | blob     Version    the last backup has it, and this write of it
 //! blobs/backups             u64        counts the backups
 //! blobs/alone               u64        no peer has been connected since before this commit
+//! blobs/others-history      OthersHistory  how long another depot may ask for a rowless file
 //! ```
 //!
 //! Losing a custody record costs only time or room: an attachment without one is kept, and offered again.
@@ -46,6 +47,7 @@ pub(super) const HELD: &[u8] = b"blobs/held/";
 pub(super) const OUTDATED: &[u8] = b"blobs/outdated/";
 pub(super) const STORED: &[u8] = b"blobs/stored/";
 pub(super) const BACKUP: &[u8] = b"blobs/backup/";
+pub(super) const OTHERS_HISTORY: &[u8] = b"blobs/others-history";
 pub(super) const BACKUPS: &[u8] = b"blobs/backups";
 
 /// So many records go in one commit, which keeps it small enough for a group commit.
@@ -73,6 +75,11 @@ pub(super) const UNKNOWN_DOT: Dependency = Dependency {
 };
 
 impl Record {
+    /// Whether this is a reader's copy of a file that the keepers have listed as lost.
+    pub(super) fn may_be_last(&self, snapshot: &Snapshot, id: BlobId) -> Result<bool> {
+        Ok(self.stage == Stage::Released && snapshot.lists_bytes_of(id)?)
+    }
+
     /// For a kept blob of which nothing is known, since its row and its record were lost. It may be
     /// this node's own, so it is owed until its row is back or a keeper has answered for it.
     pub(super) fn of_unknown_write() -> Self {
@@ -273,7 +280,8 @@ pub fn note_backed_up(
     let mut has_any = false;
     for id in list(saved, ROWLESS)? {
         if let Some(rowless) = Rowless::read(saved, id)?
-            && (is_forgetful(store) || (rowless.is_needed(store, saved, id)? && has_blob(id)))
+            && (is_forgetful(store, saved)?
+                || (rowless.is_needed(store, saved, id)? && has_blob(id)))
         {
             writes.put(key(ROWLESS_BACKUP, id), &());
             has_any = true;

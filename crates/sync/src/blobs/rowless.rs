@@ -3,7 +3,7 @@
 //! A row lets go of an attachment when it is deleted, overwritten or taken out of the global scope. An undo or a restore can
 //! bring the reference back, and no node can tell whether one will. So whoever answered for the file goes on doing so:
 //!
-//! - A keeper of its scope has it as a *rowless* file, for as long as its history lasts. It also takes each such file that it is offered.
+//! - A keeper of its scope has it as a *rowless* file, for as long as [any history](super::undo_days) lasts. It also takes each such file that it is offered.
 //! - Any other node has it in custody as an *orphan*, until it is safe.
 
 use std::collections::BTreeSet;
@@ -18,9 +18,9 @@ use super::records::{self, ROWLESS, ROWLESS_BACKUP, Record, STORED, UNKNOWN_DOT,
 use super::reference::withdrawn_at;
 use super::seal::FileKey;
 use super::tend::Chores;
+use super::undo_days::{DAY, OthersHistory};
 use crate::error::Result;
 
-const DAY: Duration = Duration::from_secs(24 * 3600);
 /// A keeper with no history needs no rowless file. It keeps the record this long, so that it can say when a backup has the delete.
 const BARE_RECORD_LIFE: Duration = Duration::from_secs(7 * DAY.as_secs());
 
@@ -33,9 +33,9 @@ pub(super) struct Rowless {
     since: Option<u64>,
 }
 
-/// Whether this node keeps no history, and so no file for an undo.
-pub(super) fn is_forgetful(store: &Store) -> bool {
-    store.options().history_days == 0
+/// Whether neither this node nor a full depot keeps a history, so that no file is needed for an undo.
+pub(super) fn is_forgetful(store: &Store, snapshot: &Snapshot) -> Result<bool> {
+    Ok(store.options().history_days == 0 && OthersHistory::read(store, snapshot)?.is_none())
 }
 
 impl Rowless {
@@ -50,7 +50,8 @@ impl Rowless {
 
     /// Whether the file must still be kept.
     pub(super) fn is_needed(&self, store: &Store, snapshot: &Snapshot, id: BlobId) -> Result<bool> {
-        let life = DAY * store.options().history_days;
+        let for_others = OthersHistory::read(store, snapshot)?.map(|it| it.life(self.since));
+        let life = (DAY * store.options().history_days).max(for_others.unwrap_or_default());
         Ok(self.is_younger(store, life) || snapshot.history_refers_to(&id)?)
     }
 }
@@ -116,8 +117,10 @@ impl Exchange {
             dropped_at: None,
             ..Record::of_unknown_write()
         };
+        let is_last = known.map_or(Ok(false), |it| it.may_be_last(snapshot, id))?;
         let record = match known.filter(|it| !it.stage.is_safe()) {
             Some(record) => record,
+            None if is_last => unknown(None),
             None if was_written => unknown(commit.or(Some(0))),
             // Others have let go of it on this node's receipt.
             None if was_stored || rowless.is_some() => unknown(None),
@@ -148,9 +151,10 @@ impl Exchange {
             forget_rowless(chores, id);
             return Ok(Some(self.keep_orphan(id, record, dot)));
         }
-        if rowless.is_none() && !is_forgetful(&self.store) {
+        if rowless.is_none() && !is_forgetful(&self.store, snapshot)? {
             // On a nearly full disk the history leaves a delete out so that it makes room. A peer's history may still have it.
             let goes_with_history = snapshot.history_refers_to(&id)?
+                && OthersHistory::read(&self.store, snapshot)?.is_none()
                 || self.authority.is_only_member() && self.store.is_nearly_full();
             let since = (!goes_with_history).then(|| self.wall_clock());
             let scope = dot.scope;
@@ -185,7 +189,9 @@ impl Exchange {
         if rowless.is_needed(&self.store, snapshot, id)? {
             return Ok(Some(rowless));
         }
-        if !(is_forgetful(&self.store) && rowless.is_younger(&self.store, BARE_RECORD_LIFE)) {
+        if !(is_forgetful(&self.store, snapshot)?
+            && rowless.is_younger(&self.store, BARE_RECORD_LIFE))
+        {
             forget_rowless(chores, id);
         }
         Ok(None)
@@ -225,7 +231,7 @@ impl Exchange {
         if offers.is_empty() || snapshot.successors_blob(id)?.is_some() {
             return Ok(false);
         }
-        let (blobs, is_forgetful) = (self.store.blobs(), is_forgetful(&self.store));
+        let (blobs, is_forgetful) = (self.store.blobs(), is_forgetful(&self.store, snapshot)?);
         if !blobs.has(&id) && (!is_forgetful || self.is_awaited_anew(id)) {
             return Ok(true);
         }

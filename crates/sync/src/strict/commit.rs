@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use siding_crdt::Level;
 use siding_store::{
-    BlobId, Dependency, Error, NodeId, Proposal, Receipt, Result, ScopeId, Snapshot, Version,
+    BlobId, Dependency, Error, NodeId, Origin, Proposal, Receipt, Result, ScopeId, Snapshot,
+    Version,
 };
 
 use super::channel::Channels;
@@ -59,6 +61,8 @@ pub struct Required {
     pub channel: Option<Arc<Channel>>,
     /// From the [`Status`](crate::Status) of that channel's session.
     pub peer_applied: Option<u64>,
+    /// The one that is agreed on that connection.
+    pub level: Level,
 }
 
 /// What [`Commit::poll`] came to.
@@ -90,6 +94,8 @@ pub struct Commit {
     coordinator: Arc<Coordinator>,
     strict: Strict,
     id: Version,
+    /// `None` if the node has just taken new writers.
+    author: Option<Origin>,
     scopes: BTreeSet<ScopeId>,
     phase: Phase,
     started: Instant,
@@ -137,6 +143,7 @@ impl Commit {
             coordinator: coordinator.clone(),
             strict,
             id,
+            author: coordinator.replica.store.origin_of(id.author),
             scopes,
             phase,
             started: now,
@@ -161,7 +168,7 @@ impl Commit {
                 .as_ref()
                 .filter(|it| !self.asked.contains(it) && self.fits(it.peer))
             {
-                self.ask(channel, peer.peer_applied)?;
+                self.ask(channel, peer)?;
             }
         }
         let undecided = self.coordinator.undecided.lock();
@@ -229,27 +236,30 @@ impl Commit {
         rights.is_some_and(|rights| self.scopes.iter().all(|scope| rights.read.contains(*scope)))
     }
 
-    fn ask(&mut self, channel: &Arc<Channel>, peer_applied: Option<u64>) -> Result<()> {
+    fn ask(&mut self, channel: &Arc<Channel>, peer: &Required) -> Result<()> {
         match &self.phase {
             Phase::Storing {
                 parts,
                 rows,
                 before,
             } => {
-                let Some(after) = self.conditions(channel.peer, peer_applied, before)? else {
+                let Some(after) = self.conditions(channel.peer, peer.peer_applied, before)? else {
                     return Ok(());
                 };
                 self.coordinator.replica.store.note_copied(self.id);
                 let exchange = &self.coordinator.replica.blobs;
                 self.loans.push(exchange.lend(&self.blobs, channel.peer));
-                channel.send_prepared(
-                    parts,
-                    Message::Prepare {
-                        id: self.id,
-                        rows: *rows,
+                let (id, rows) = (self.id, *rows);
+                let prepare = match self.author.filter(|_| peer.level >= Level::THIRD) {
+                    Some(Origin { nonce, .. }) => Message::PrepareAs {
+                        id,
+                        rows,
                         after,
+                        nonce,
                     },
-                );
+                    None => Message::Prepare { id, rows, after },
+                };
+                channel.send_prepared(parts, prepare);
             }
             Phase::Confirming { reach } => self.confirm(channel, reach),
         }

@@ -132,14 +132,19 @@ impl Participant {
                     continue;
                 }
                 // Its parts were turned away.
-                Message::Prepare { id, .. } if !self.open.contains_key(&id) => {
+                Message::Prepare { id, .. } | Message::PrepareAs { id, .. }
+                    if !self.open.contains_key(&id) =>
+                {
                     self.channel.send(Message::NoRoom { id });
                     continue;
                 }
                 Message::Confirm { id, .. } if is_full && !self.open.contains_key(&id) => continue,
                 _ => {}
             }
-            if let Message::Part { id, .. } | Message::Prepare { id, .. } = request {
+            if let Message::Part { id, .. }
+            | Message::Prepare { id, .. }
+            | Message::PrepareAs { id, .. } = request
+            {
                 if self.open.get(&id).is_some_and(|open| open.is_lost) {
                     continue;
                 }
@@ -259,6 +264,10 @@ impl Participant {
         ended: &mut Vec<Version>,
     ) -> Result<()> {
         let writer = self.channel.peer;
+        let nonce = match request {
+            Message::PrepareAs { nonce, .. } => Some(nonce),
+            _ => None,
+        };
         let (id, bytes, wait) = match request {
             Message::Part {
                 id,
@@ -289,11 +298,15 @@ impl Participant {
                 write_set.put_local(&PreparedKey { writer, id }.part(number), &encoded);
                 (id, encoded.len(), Wait::Writer)
             }
-            Message::Prepare { id, rows, after } => {
-                let encoded = encode(&Header {
+            Message::Prepare { id, rows, after }
+            | Message::PrepareAs {
+                id, rows, after, ..
+            } => {
+                let mut encoded = encode(&Header {
                     rows,
                     after: after.clone(),
                 });
+                encoded.extend(nonce.into_iter().flat_map(u64::to_be_bytes));
                 write_set.put_local(&PreparedKey { writer, id }.header(), &encoded);
                 (id, encoded.len(), Wait::Before(after))
             }

@@ -4,7 +4,7 @@
 //! ```text
 //! key                                                     value
 //! doubt/ | writer: 32 | micros: 8 | author: 8 | part: 4   Rows
-//! doubt/ | writer: 32 | micros: 8 | author: 8             Header, once all parts are in
+//! doubt/ | writer: 32 | micros: 8 | author: 8             Header | its author's nonce: 8, if that was sent. Once all parts are in
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_store::{
-    BlobId, BlobRef, ColumnId, Dependency, Document, Dot, Item, Location, NodeId, ScopeId,
-    ScopeSet, Snapshot, record_of_settling,
+    BlobId, BlobRef, ColumnId, Dependency, Document, Dot, Item, Location, NodeId, Origin, ScopeId,
+    ScopeSet, Snapshot, TableId, record_of_settling,
 };
 use siding_store::{HybridTimestamp, Version, WriterId};
 
@@ -100,6 +100,17 @@ fn damaged() -> siding_store::Error {
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> siding_store::Result<T> {
     postcard::from_bytes(bytes).map_err(|_| damaged())
+}
+
+/// The origin of a stored transaction's author, if its writer has proved that.
+fn origin(snapshot: &Snapshot, name: PreparedKey) -> Result<Option<Origin>> {
+    let stored = snapshot.local(&name.header())?.unwrap_or_default();
+    let (_, rest) = postcard::take_from_bytes::<Header>(&stored).map_err(|_| damaged())?;
+    let origin = rest.first_chunk().map(|nonce| Origin {
+        node: name.writer,
+        nonce: u64::from_be_bytes(*nonce),
+    });
+    Ok(origin.filter(|it| it.writer() == name.id.author))
 }
 
 /// Whether `snapshot` has all that `needs` names.
@@ -384,7 +395,16 @@ impl Coordinator {
         Ok(transactions)
     }
 
-    /// The same, and the interrupted ones.
+    /// The scopes that those write.
+    pub fn scopes_in_doubt(&self) -> Result<BTreeSet<ScopeId>> {
+        let (snapshot, mut all) = (self.replica.store.snapshot(), BTreeSet::new());
+        for PreparedTransaction { writer, id, .. } in self.prepared_transactions()? {
+            all.append(&mut scopes(&snapshot, PreparedKey { writer, id })?);
+        }
+        Ok(all)
+    }
+
+    /// Those that are prepared, and the interrupted ones.
     pub fn stored_transactions(&self) -> Result<Vec<PreparedTransaction>> {
         // Each with the number of its next part, or `None` once one is missing. The end of a
         // transaction on one connection removes the parts that have come on another, and the rest
@@ -445,12 +465,12 @@ impl Coordinator {
         if to_come.as_ref().is_some_and(BTreeSet::is_empty) {
             return Ok(Ok(()));
         }
-        let mut updated_scopes = BTreeSet::new();
+        let (mut updated_scopes, author) = (BTreeSet::new(), origin(&snapshot, name)?);
         let mut parts = snapshot.locals(&name.header());
         parts.advance()?;
         while let Some((_, part)) = parts.advance()? {
             for (key, change) in decode::<Rows>(part)? {
-                let change = Document::from_cells(Document::decode(&change)?.into_all_cells());
+                let mut change = Document::from_cells(Document::decode(&change)?.into_all_cells());
                 rows += 1;
                 if let Some(to_come) = &to_come
                     && !change.scopes().any(|scope| to_come.contains(&scope))
@@ -479,6 +499,9 @@ impl Coordinator {
                 }
                 if !change.has_root() {
                     updated_scopes.extend(change.columns().map(|it| it.scope));
+                }
+                if let Some(author) = author.filter(|_| key.table >= TableId::FIRST_USER) {
+                    snapshot.list_author(author, &stored, &mut change)?;
                 }
                 write_set.adopt(key, change)?;
             }

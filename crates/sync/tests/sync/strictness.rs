@@ -371,6 +371,7 @@ pub fn required(fleet: &Fleet, node: usize, peer: usize) -> Required {
         node: Some(fleet.id(peer)),
         channel,
         peer_applied,
+        level: fleet.level(node).min(fleet.level(peer)),
     }
 }
 

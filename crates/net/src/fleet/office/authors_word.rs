@@ -5,6 +5,7 @@
 //!
 //! The author answers once it owes no row, and names the files that it still owes. The mark then waits until each of those is on
 //! this keeper, or is named no more. So the author may leave the moment that its last file has crossed.
+//! Any other node marks it at once, and passes the files on as a [proviso](super::provisos).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use siding_transport::timer;
 use tokio::sync::{Notify, watch};
 
 use super::ledger::Moment;
+use super::provisos::{self, Provisos};
 use crate::node::Node;
 use crate::office_notices::{OfficeNotice, Part};
 use crate::peer::connection::{Connection, Ending};
@@ -61,7 +63,8 @@ impl Lane {
 pub(super) async fn mark(node: &Node, connection: &Connection, at: Moment, fetched: ScopeSet) {
     // An earlier release gives no word. Every session with a full depot carries all that the asker holds, and it keeps what it writes.
     if connection.agreement.level < Level::THIRD || node.holds_everything(connection.peer) {
-        return node.take_in_marks([(connection.peer, Part::AllRows, at)], &fetched);
+        let marks = [(connection.peer, Part::AllRows, at)];
+        return node.take_in_marks(marks, &Provisos::new(), &fetched);
     }
     let lane = &connection.office.authors_word;
     let mut answers = lane.answer.subscribe();
@@ -73,6 +76,9 @@ pub(super) async fn mark(node: &Node, connection: &Connection, at: Moment, fetch
     let Some((_, files)) = answer.await.ok().and_then(|it| it.clone()) else {
         return;
     };
+    if !is_keeper(node) && !files.is_empty() {
+        take_in(node, connection, at, &fetched, files.clone());
+    }
     let mut waiting = lane.waiting.lock();
     waiting.truncate(1);
     waiting.push(WaitingMark { at, fetched, files });
@@ -81,11 +87,28 @@ pub(super) async fn mark(node: &Node, connection: &Connection, at: Moment, fetch
     lane.has_news.notify_one();
 }
 
+/// Any other node may evict a file that it has.
+fn is_keeper(node: &Node) -> bool {
+    node.is_depot(node.id) && !node.replica.blobs().has_attachment_limit()
+}
+
+fn take_in(
+    node: &Node,
+    connection: &Connection,
+    at: Moment,
+    fetched: &ScopeSet,
+    files: BTreeSet<BlobId>,
+) {
+    let author = connection.peer;
+    let mut provisos = connection.office.provisos.heard([author]);
+    provisos.entry(author).or_default().files = files;
+    node.take_in_marks([(author, Part::AllRows, at)], &provisos, fetched);
+}
+
 fn take_in_due_marks(node: &Node, connection: &Connection) {
     let lane = &connection.office.authors_word;
     let latest = lane.answer.borrow().clone();
-    // Any other node passes the mark on with the rows, and may evict the files.
-    let is_keeper = node.is_depot(node.id) && !node.replica.blobs().has_attachment_limit();
+    let is_keeper = is_keeper(node);
     let is_here = |id: &BlobId| is_keeper && node.store.blobs().has(id);
     let is_due = |mark: &mut WaitingMark| {
         let later = latest.as_ref().filter(|it| it.0 >= mark.at);
@@ -94,7 +117,7 @@ fn take_in_due_marks(node: &Node, connection: &Connection) {
     };
     let due = Vec::from_iter(lane.waiting.lock().extract_if(.., is_due));
     for mark in due {
-        node.take_in_marks([(connection.peer, Part::AllRows, mark.at)], &mark.fetched);
+        take_in(node, connection, mark.at, &mark.fetched, BTreeSet::new());
     }
 }
 
@@ -134,10 +157,16 @@ pub(super) async fn answer(node: &Arc<Node>, connection: &Connection) -> Ending 
         };
         let (mut pause, mut has_answered) = (FIRST_PAUSE, false);
         loop {
-            let owed = node.blocking(move |node| node.files_owed_through(last, reached));
-            if let Ok(Some(files)) = owed.await {
+            let owed = node.blocking(move |node| {
+                let files = node.files_owed_through(last, reached)?;
+                files
+                    .map(|files| Ok::<_, crate::Error>((files, node.own_proviso()?)))
+                    .transpose()
+            });
+            if let Ok(Some((files, proviso))) = owed.await {
                 let is_done = files.is_empty();
                 if is_done || (!has_answered && files.len() <= FILES_MAX) {
+                    provisos::tell(connection, node.id, Some(&proviso)).await;
                     connection.office.send(OfficeNotice::Owes(at, files)).await;
                     has_answered = true;
                 }

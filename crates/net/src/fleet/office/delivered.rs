@@ -12,6 +12,7 @@ use siding_store::{BlobId, NodeId, ScopeId, ScopeSet};
 use siding_transport::timer;
 
 use super::ledger::{FILE, Ledger, Moment};
+use super::provisos::{Provisos, has_writes};
 use crate::Result;
 use crate::node::Node;
 use crate::office_notices::Part;
@@ -82,22 +83,33 @@ impl Node {
     pub(super) fn take_in_marks(
         &self,
         marks: impl IntoIterator<Item = (NodeId, Part, Moment)>,
+        provisos: &Provisos,
         fetched: &ScopeSet,
     ) {
+        let (snapshot, is_full_depot) = (self.store.snapshot(), self.holds_everything(self.id));
         // Where there are holes, the peer may have rows behind the heads that this node has fetched.
-        let Ok(with_holes) = self.scopes_with_holes(&self.store.snapshot()) else {
+        let Ok(with_holes) = self.scopes_with_holes(&snapshot) else {
             return;
         };
         let mut has_moved = false;
         for (author, part, at) in marks {
+            let mut proviso = provisos.get(&author).cloned().unwrap_or_default();
+            // The depot that has taken those writes over brings a mark with them.
+            if is_full_depot
+                && !has_writes(&snapshot, &std::mem::take(&mut proviso.writes)).unwrap_or(false)
+            {
+                continue;
+            }
             if let Some(author) = self.authority.member(author)
                 && author.node != self.id
                 // Once it is distrusted, it cannot hand over what it wrote in a scope that it has lost.
                 && (!author.has_lapsed(0) || author.ever_held == author.lasting)
                 && !with_holes.iter().any(|it| author.ever_held.contains(*it))
             {
-                has_moved |=
-                    self.with_ledger(|ledger, _| ledger.take_in(&author, (part, at), fetched));
+                has_moved |= self.with_ledger(|ledger, _| {
+                    ledger.note_proviso(author.node, at, Some(&proviso))
+                        | ledger.take_in(&author, (part, at), fetched)
+                });
             }
         }
         if has_moved {
@@ -156,6 +168,8 @@ impl Node {
                     // The marks may have been forgotten meanwhile.
                     if ledger.mark(author, Part::AllRows) >= Some(at) {
                         has_moved |= ledger.raise(author, Part::WithAttachments, at);
+                        // Its proviso is met, unless a later mark has brought another.
+                        ledger.note_proviso(author, at, None);
                     }
                 }
             });
@@ -172,14 +186,16 @@ impl Node {
         waiting: &mut Waiting,
     ) -> Result<(Vec<(NodeId, Moment)>, bool)> {
         // Before the attachments are listed, or the list could lack those of the latest rows.
-        let ahead = self.with_ledger(|ledger, _| {
+        let (ahead, provisos) = self.with_ledger(|ledger, _| {
             let of_rows = ledger
                 .marks
                 .iter()
                 .filter(|(key, _)| key.1 == Part::AllRows);
             let mut ahead = Vec::from_iter(of_rows.map(|(key, at)| (key.0, *at)));
             ahead.retain(|(author, at)| ledger.mark(*author, Part::WithAttachments) < Some(*at));
-            ahead
+            let proviso = |author| Some((author, ledger.provisos.get(&author)?.clone()));
+            let provisos = Provisos::from_iter(ahead.iter().filter_map(|it| proviso(it.0)));
+            (ahead, provisos)
         });
         if ahead.is_empty() {
             return Ok((ahead, true));
@@ -189,7 +205,9 @@ impl Node {
         };
         let (mut earlier, mut delivered) = (std::mem::take(waiting), Vec::new());
         for (author, rows_at) in ahead {
-            let lacks = lacking.of(author);
+            let mut lacks = lacking.of(author);
+            let named = provisos.get(&author).into_iter().flat_map(|it| &it.files);
+            lacks.extend(named.filter(|id| !self.store.blobs().has(id)));
             match earlier.remove(&author) {
                 _ if lacks.is_empty() => delivered.push((author, rows_at)),
                 Some(open) if !open.1.is_disjoint(&lacks) => _ = waiting.insert(author, open),

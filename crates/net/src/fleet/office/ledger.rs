@@ -13,8 +13,9 @@ use siding_members::Member;
 use siding_platform::machine;
 use siding_store::{NodeId, ScopeId, ScopeSet, Store};
 
+use super::provisos::{self, Provisos};
 use crate::greeting::encode;
-use crate::office_notices::Part;
+use crate::office_notices::{Part, Proviso};
 
 pub(super) const FILE: &str = "delivered";
 /// A wall clock that falls behind the monotonic one by less than this has not been set.
@@ -38,6 +39,11 @@ pub(super) struct Ledger {
     witnesses: Witnesses,
     /// The marks of an earlier boot, and those who can date them.
     undated: (MarkTable, Witnesses),
+    /// That of each author's latest mark. Both kinds follow the rest in the file, and 0.7.0 wrote neither.
+    #[serde(skip)]
+    pub provisos: Provisos,
+    #[serde(skip)]
+    undated_provisos: Provisos,
 }
 
 /// For each peer, and whether it is a depot: how far this node's clock is ahead of its own, at the most.
@@ -50,7 +56,7 @@ fn boot_and_uptime() -> Option<(u128, i64)> {
 impl Ledger {
     /// A file that cannot be read costs only the marks.
     pub fn load(store: &Store) -> Self {
-        let saved = postcard::from_bytes(&store.spare(FILE).unwrap_or_default());
+        let saved = Self::decode(&store.spare(FILE).unwrap_or_default());
         let mut ledger = saved.unwrap_or_else(|_| Self {
             incarnation: store.incarnation(),
             set_back: 0,
@@ -60,6 +66,8 @@ impl Ledger {
             marks: MarkTable::new(),
             witnesses: Witnesses::new(),
             undated: Default::default(),
+            provisos: Provisos::new(),
+            undated_provisos: Provisos::new(),
         });
         match ledger.saved_at.zip(boot_and_uptime()) {
             Some(((boot, then), (same, now))) if boot == same && then <= now => {
@@ -67,12 +75,21 @@ impl Ledger {
             }
             _ => {
                 let earlier = (take(&mut ledger.marks), take(&mut ledger.witnesses));
+                let provisos = take(&mut ledger.provisos);
                 if !earlier.1.is_empty() {
-                    ledger.undated = earlier;
+                    (ledger.undated, ledger.undated_provisos) = (earlier, provisos);
                 }
             }
         }
         ledger
+    }
+
+    fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        let (mut ledger, rest) = postcard::take_from_bytes::<Self>(bytes)?;
+        if !rest.is_empty() {
+            (ledger.provisos, ledger.undated_provisos) = postcard::from_bytes(rest)?;
+        }
+        Ok(ledger)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -81,14 +98,14 @@ impl Ledger {
 
     pub fn save(&mut self) -> bytes::Bytes {
         self.saved_at = boot_and_uptime();
-        encode(self)
+        encode(&(&*self, &self.provisos, &self.undated_provisos))
     }
 
     /// Takes in what has happened to the database and to the clock, and tells the time. It comes before every other use.
     pub fn catch_up(&mut self, store: &Store) -> Moment {
         if std::mem::replace(&mut self.incarnation, store.incarnation()) != self.incarnation {
             self.marks.clear();
-            self.undated = Default::default();
+            (self.undated, self.provisos, self.undated_provisos) = Default::default();
         }
         let wall = (store.options().clock)() as i64;
         let expected = self.last_reading + self.last_read_at.elapsed().as_micros() as i64;
@@ -116,8 +133,11 @@ impl Ledger {
         let is_heeded = is_depot || witnesses.keys().all(|(_, is_depot)| !is_depot);
         if let Some(earlier) = witnesses.get(&peer).filter(|_| is_heeded) {
             let lost = earlier.saturating_sub(*lead.start()).max(0);
+            let provisos = take(&mut self.undated_provisos);
             for ((node, part), at) in take(&mut self.undated).0 {
-                self.raise(node, part, at.saturating_sub(lost));
+                let at = at.saturating_sub(lost);
+                self.note_proviso(node, at, provisos.get(&node));
+                self.raise(node, part, at);
             }
         }
     }
@@ -129,6 +149,18 @@ impl Ledger {
 
     pub fn mark(&self, node: NodeId, part: Part) -> Option<Moment> {
         self.marks.get(&(node, part)).copied()
+    }
+
+    /// The latest of any part of the node's work.
+    fn latest_mark(&self, node: NodeId) -> Option<Moment> {
+        let parts = (node, Part::RowsIn(ScopeId::GLOBAL))..=(node, Part::WithAttachments);
+        self.marks.range(parts).map(|(_, at)| *at).max()
+    }
+
+    /// Call it before a mark of the time `at` is taken in. Tells whether the author's proviso has changed.
+    pub fn note_proviso(&mut self, author: NodeId, at: Moment, proviso: Option<&Proviso>) -> bool {
+        self.latest_mark(author) <= Some(at)
+            && provisos::replace(&mut self.provisos, author, proviso)
     }
 
     /// Tells whether the mark has moved.
@@ -175,8 +207,10 @@ impl Ledger {
         let (node, held) = (author.node, regions(&author.holdings));
         // A node may have work in a scope that it has lost, until a depot notes that it has handed that over. No such note is
         // made of a scope that a depot has shed by placement. A revocation or a distrust also sets `lapses_at`, and proves nothing.
-        let has_handed_over =
-            author.lapses_at.is_some() && !author.has_lapsed(0) && author.shut_out.is_none();
+        let has_handed_over = author.lapses_at.is_some()
+            && !author.has_lapsed(0)
+            && author.shut_out.is_none()
+            && !provisos::may_leave_out_work(author, self.provisos.get(&node));
         let may_owe_others =
             !has_handed_over && regions(&author.ever_held) != regions(&author.lasting);
         let marks = held

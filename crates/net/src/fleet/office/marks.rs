@@ -31,6 +31,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::ledger::{MarkTable, Moment};
+use super::provisos::{self, Provisos};
 use super::{authors_word, takes_notices, until};
 use crate::fleet::catching_up::Freshness;
 use crate::node::Node;
@@ -143,6 +144,13 @@ async fn mark_peer(node: &Node, connection: &Connection, turn: &tokio::sync::Mut
             drop(held_turn);
             authors_word::mark(node, connection, asked_at, fetched).await;
         }
+        // No row may come when it has handed its scopes over.
+        let heard = connection.office.provisos.heard([peer]);
+        if (node.authority.member(peer))
+            .is_some_and(|it| provisos::may_leave_out_work(&it, heard.get(&peer)))
+        {
+            pause = pause.min(PAUSE_GROWTH * least_pause);
+        }
         timer::sleep(least_pause).await;
         pause = match timer::timeout(pause - least_pause, rows.changed()).await {
             Ok(_) => least_pause,
@@ -197,6 +205,10 @@ async fn mark_others(
                 lane.borrowed.lock().insert(author, at);
             }
         }
+        let provisos = connection
+            .office
+            .provisos
+            .heard(marks.iter().map(|it| it.0));
         // The way round brings the rows, and their marks.
         if with_attachments && connection.is_resting() {
             timer::sleep(QUESTION_PAUSE + pause).await;
@@ -216,7 +228,7 @@ async fn mark_others(
             let known = told.entry((*author, *part)).or_insert(*at);
             *known = (*at).max(*known);
         }
-        node.take_in_marks(marks, &fetched);
+        node.take_in_marks(marks, &provisos, &fetched);
         timer::sleep(QUESTION_PAUSE + pause).await;
     }
 }
@@ -242,27 +254,30 @@ pub(super) async fn answer(node: &Node, connection: &Connection) -> Ending {
         let Some((asked_at, with_attachments)) = lane.question.send_replace(None) else {
             continue;
         };
-        let marks = loop {
+        let (marks, provisos) = loop {
             moved.mark_unchanged();
             let waited = asked_at.elapsed().as_millis() as u64;
-            let ages = untold_marks(node, connection, with_attachments);
+            let (ages, provisos) = untold_marks(node, connection, with_attachments);
             if !ages.is_empty() {
-                break Marks { waited, ages };
+                break (Marks { waited, ages }, provisos);
             }
             _ = moved.changed().await;
             // A busy depot's marks move all the time, and each look reads them all.
             timer::sleep(QUESTION_PAUSE / 4).await;
         };
+        for (author, ..) in &marks.ages {
+            provisos::tell(connection, *author, provisos.get(author)).await;
+        }
         connection.office.send(OfficeNotice::Marks(marks)).await;
     }
 }
 
-/// The next to tell, with their ages. They then count as told.
+/// The next to tell, with their ages and their authors' provisos. They then count as told.
 fn untold_marks(
     node: &Node,
     connection: &Connection,
     with_attachments: bool,
-) -> Vec<(NodeId, Part, u64)> {
+) -> (Vec<(NodeId, Part, u64)>, Provisos) {
     let with_attachments = with_attachments && !node.borrows_marks();
     let mut told = connection.office.marks.told.lock();
     node.with_ledger(|ledger, now| {
@@ -270,7 +285,14 @@ fn untold_marks(
         for (key @ (author, part), at) in &ledger.marks {
             let advance = at.saturating_sub(told.get(key).copied().unwrap_or(Moment::MIN));
             let is_asked_for = with_attachments || *part != Part::WithAttachments;
-            if advance > 0 && is_asked_for && *author != connection.peer {
+            // An earlier release would not wait for the files.
+            let is_understood = connection.agreement.level >= Level::THIRD
+                || *part == Part::WithAttachments
+                || ledger
+                    .provisos
+                    .get(author)
+                    .is_none_or(|it| it.files.is_empty());
+            if advance > 0 && is_asked_for && is_understood && *author != connection.peer {
                 news.push((Reverse(advance), *key, *at));
             }
         }
@@ -278,9 +300,11 @@ fn untold_marks(
         news.truncate(MARKS_IN_AN_ANSWER);
         told.extend(news.iter().map(|(_, key, at)| (*key, *at)));
         let age = |at: Moment| (now.saturating_sub(at).max(0) as u64).div_ceil(1000);
-        Vec::from_iter(
-            news.into_iter()
-                .map(|(_, (author, part), at)| (author, part, age(at))),
-        )
+        let mut provisos = Provisos::new();
+        let ages = news.into_iter().map(|(_, (author, part), at)| {
+            provisos::replace(&mut provisos, author, ledger.provisos.get(&author));
+            (author, part, age(at))
+        });
+        (ages.collect(), provisos)
     })
 }

@@ -98,7 +98,10 @@ pub(crate) fn hear(
             return hear_question(node, from, question, hops_left.min(MAX_HOPS));
         }
         SafetyNotice::Voucher(voucher) => hear_voucher(node, from, voucher),
-        SafetyNotice::Leave { id, remaining } => retirement::hear_leave(node, from, id, remaining),
+        SafetyNotice::Leave { id, remaining } => {
+            retirement::hear_leave(node, from, id, Some(remaining))
+        }
+        SafetyNotice::Halt { id } => retirement::hear_leave(node, from, id, None),
         SafetyNotice::Word { id, risk } => node.retirement.hear_word(from.peer, id, risk),
     }
     Ok(())
