@@ -129,6 +129,23 @@ pub(crate) fn is_filtered(key: &[u8]) -> bool {
     !matches!(key.first(), Some(&(CHILD | TOMBSTONE | OUTBOX)))
 }
 
+/// How many bytes a key like this one shares with very many others, which a [sort](crate::sort::order) need not compare.
+pub(crate) fn stem_len(key: &[u8]) -> usize {
+    match key.first() {
+        // The index.
+        Some(&ENTRY) => 5,
+        // The lane.
+        Some(&ITEM) => 17,
+        Some(&CUTS) => 22,
+        // All that it can of the two blocks.
+        Some(&CHILD) => 32,
+        // The table and the series.
+        Some(&(DOCUMENT | GRAVE)) => 14,
+        Some(&TOMBSTONE) => 22,
+        _ => 1,
+    }
+}
+
 /// A key of `N` bytes: `space`, then `parts`.
 #[inline]
 pub(crate) fn join<const N: usize>(space: u8, parts: &[&[u8]]) -> [u8; N] {

@@ -4,8 +4,10 @@
 //! entry:          | key's length: varint | key | 0 for a deletion, else the value's length + 1: varint | value |
 //! block:          entries, about 16 KB of them. Equal keys are never split between blocks.
 //!                 A huge value has a block to itself, so that looking up its neighbours does not read it.
-//! block in a file: LZ4 of the block. Its place and checksum are kept in memory, with short bounds of its keys.
 //! ```
+//!
+//! A block of short entries is kept in [shorthand](super::shorthand), and any other is compressed with LZ4 if it goes to a file.
+//! Its place and checksum there are kept in memory, with short bounds of its keys.
 //!
 //! Runs stay in memory while all of the node's together fit in their share of it ([`Scratch`]).
 //! They live no longer than the process, so their files have no names and need no cleaning up.
@@ -23,7 +25,11 @@ use siding_crdt::bytes::{Reader, put_sized, put_varint};
 use siding_disk::{Error, Result, check_scratch_room};
 use siding_platform::files::FileExt;
 
+use crate::sort::shorthand;
+
 const BLOCK_BYTES: usize = 16 << 10;
+/// Blocks go to a file once they come to this much.
+const WRITE_BYTES: usize = 64 << 10;
 /// An index's key can be a whole large value, so only this much of one is kept in memory.
 const BOUND_BYTES: usize = 256;
 /// Handling one more entry is about as much work as this many more bytes.
@@ -55,6 +61,14 @@ pub(crate) fn key_of(bytes: &[u8]) -> &[u8] {
     Reader(bytes).sized().expect("an entry starts with its key")
 }
 
+/// The key of the entry at `start`, and where that entry ends.
+#[inline(always)]
+pub(super) fn entry_at(buffer: &[u8], start: usize) -> (&[u8], usize) {
+    let mut reader = Reader(&buffer[start..]);
+    let (key, _) = read_entry(&mut reader).expect("the buffer has whole entries");
+    (key, buffer.len() - reader.0.len())
+}
+
 /// The first 16 bytes of a key as a number, which settles most comparisons without following a pointer.
 #[inline]
 pub fn abbreviate(key: &[u8]) -> u128 {
@@ -72,7 +86,7 @@ pub fn abbreviate(key: &[u8]) -> u128 {
 
 /// Brings `bytes` into the processor's cache. It waits for many at once in so short a loop, and for one at a time in a long one.
 #[inline]
-fn fetch<'a>(bytes: impl Iterator<Item = &'a u8>) {
+pub(super) fn fetch<'a>(bytes: impl Iterator<Item = &'a u8>) {
     std::hint::black_box(bytes.fold(0, |all, byte| all ^ byte));
 }
 
@@ -100,6 +114,14 @@ impl Scratch {
 /// Gives its bytes back when it is dropped.
 pub(crate) struct Reservation(Arc<Scratch>, usize);
 
+impl Reservation {
+    fn shrink_to(&mut self, bytes: usize) {
+        let spare = self.1.saturating_sub(bytes);
+        self.0.room.fetch_add(spare, Relaxed);
+        self.1 -= spare;
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.0.room.fetch_add(self.1, Relaxed);
@@ -108,8 +130,8 @@ impl Drop for Reservation {
 
 /// Where a new run is to be kept.
 pub(crate) enum Medium<'a> {
-    /// With its size. Only a sorter's one and only run may go without a reservation.
-    Memory(usize, Option<Reservation>),
+    /// Only a sorter's one and only run may go without a reservation.
+    Memory(Option<Reservation>),
     File(&'a mut RunFile),
 }
 
@@ -129,21 +151,23 @@ impl RunFile {
         })
     }
 
-    fn append(&mut self, block: &[u8]) -> Result<Content> {
-        let (packed, offset) = (lz4_flex::compress_prepend_size(block), self.len);
-        check_scratch_room(&self.folder, offset, packed.len())?;
-        self.file.write_all_at(&packed, offset)?;
-        self.len += packed.len() as u64;
-        Ok(Content::Disk {
-            file: Arc::clone(&self.file),
-            offset,
-            len: packed.len(),
-            checksum: crc32fast::hash(&packed),
-        })
+    fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        check_scratch_room(&self.folder, self.len, bytes.len())?;
+        self.file.write_all_at(bytes, self.len)?;
+        self.len += bytes.len() as u64;
+        Ok(())
     }
 }
 
-enum Content {
+/// How a block's entries are kept.
+#[derive(Clone, Copy)]
+enum Form {
+    Plain,
+    Shorthand,
+    Lz4,
+}
+
+enum Place {
     /// Where it is in [`Run::memory`].
     Memory(Range<usize>),
     Disk {
@@ -176,7 +200,10 @@ struct Block {
     last_key: Box<[u8]>,
     /// Its bytes, and [`ENTRY_WEIGHT`] for each entry.
     weight: usize,
-    content: Content,
+    /// Of its entries, in whatever form they are kept.
+    bytes: usize,
+    form: Form,
+    place: Place,
 }
 
 /// Entries in key order. Equal keys are in the order in which they were added.
@@ -192,79 +219,153 @@ pub(crate) struct Run {
     pub(crate) largest_block_bytes: usize,
 }
 
-impl Run {
-    /// Makes a run of sorted `entries`, each as [`put_entry`] has written it.
-    pub(crate) fn write<'a>(
-        entries: impl Iterator<Item = &'a [u8]>,
-        medium: Medium<'_>,
-    ) -> Result<Self> {
-        let (capacity, reservation, mut file) = match medium {
-            Medium::Memory(bytes, reservation) => (bytes, reservation, None),
-            Medium::File(file) => (BLOCK_BYTES, None, Some(file)),
+/// Makes a run of the entries in a buffer, each as [`put_entry`] has written it.
+pub(super) struct RunWriter<'a> {
+    buffer: &'a [u8],
+    medium: Medium<'a>,
+    /// Whether the blocks stay where they are, so that the buffer can become the run's memory.
+    is_in_place: bool,
+    /// Where the entries of the next block are, and what they come to.
+    entries: Vec<Range<usize>>,
+    bytes: usize,
+    gathered: Vec<u8>,
+    /// The run's memory, or what has yet to go to its file.
+    out: Vec<u8>,
+    run: Run,
+}
+
+impl<'a> RunWriter<'a> {
+    pub(super) fn new(buffer: &'a [u8], medium: Medium<'a>) -> Self {
+        Self {
+            buffer,
+            medium,
+            is_in_place: false,
+            entries: Vec::new(),
+            bytes: 0,
+            gathered: Vec::new(),
+            out: Vec::new(),
+            run: Run::default(),
+        }
+    }
+
+    /// Adds the entry at `range` of the buffer. Keys must not descend.
+    #[inline]
+    pub(super) fn add(&mut self, range: Range<usize>) -> Result<()> {
+        let key = |range: &Range<usize>| key_of(&self.buffer[range.start..]);
+        if self.bytes + range.len() > BLOCK_BYTES
+            && (self.entries.last()).is_some_and(|last| key(last) != key(&range))
+        {
+            self.end_block()?;
+        }
+        self.bytes += range.len();
+        self.entries.push(range);
+        Ok(())
+    }
+
+    /// Adds all of the buffer's entries, which are in order.
+    pub(super) fn add_all(&mut self) -> Result<()> {
+        let mut start = 0;
+        while start < self.buffer.len() {
+            let (_, end) = entry_at(self.buffer, start);
+            self.add(std::mem::replace(&mut start, end)..end)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish(mut self) -> Result<Run> {
+        self.end_block()?;
+        match self.medium {
+            Medium::Memory(reservation) => Ok(self.run.holding(self.out, reservation)),
+            Medium::File(file) => file.append(&self.out).map(|()| self.run),
+        }
+    }
+
+    fn end_block(&mut self) -> Result<()> {
+        let (Some(first), Some(last)) = (self.entries.first(), self.entries.last()) else {
+            return Ok(());
         };
-        let mut memory = Vec::with_capacity(capacity);
-        let run = Self::cut(entries, |block, range| {
-            fetch(block.iter().map(|entry| &entry[entry.len() / 2]));
-            for entry in block {
-                memory.extend_from_slice(entry);
+        let [first, last] = [first, last].map(|it| key_of(&self.buffer[it.start..]));
+        let (form, place) = if self.is_in_place {
+            let start = self.run.bytes;
+            (Form::Plain, Place::Memory(start..start + self.bytes))
+        } else {
+            self.keep_block()?
+        };
+        let bytes = std::mem::take(&mut self.bytes);
+        self.run.blocks.push(Block {
+            first_key: front::<BOUND_BYTES>(first).into(),
+            last_key: upper_bound(last),
+            weight: bytes + self.entries.len() * ENTRY_WEIGHT,
+            bytes,
+            form,
+            place,
+        });
+        self.run.bytes += bytes;
+        self.run.largest_block_bytes = self.run.largest_block_bytes.max(bytes);
+        self.entries.clear();
+        Ok(())
+    }
+
+    fn keep_block(&mut self) -> Result<(Form, Place)> {
+        match &mut self.medium {
+            Medium::Memory(_) if self.out.is_empty() => self.out.reserve_exact(self.buffer.len()),
+            Medium::File(file) if self.out.len() >= WRITE_BYTES => {
+                file.append(&self.out)?;
+                self.out.clear();
             }
-            let Some(file) = &mut file else {
-                return Ok(Content::Memory(range));
-            };
-            let content = file.append(&memory);
-            memory.clear();
-            content
-        })?;
-        Ok(run.holding(memory, reservation))
+            _ => {}
+        }
+        let (buffer, entries, out) = (self.buffer, &self.entries[..], &mut self.out);
+        let gather = |out: &mut Vec<u8>| {
+            for range in entries {
+                out.extend_from_slice(&buffer[range.clone()]);
+            }
+        };
+        let start = out.len();
+        let form = if shorthand::suits(buffer, entries) {
+            shorthand::write(buffer, entries, self.bytes, out);
+            Form::Shorthand
+        } else if let Medium::Memory(_) = self.medium {
+            gather(out);
+            Form::Plain
+        } else {
+            self.gathered.clear();
+            gather(&mut self.gathered);
+            out.extend_from_slice(&lz4_flex::compress(&self.gathered));
+            Form::Lz4
+        };
+        let place = match &self.medium {
+            Medium::Memory(_) => Place::Memory(start..out.len()),
+            Medium::File(file) => Place::Disk {
+                file: Arc::clone(&file.file),
+                offset: file.len + start as u64,
+                len: out.len() - start,
+                checksum: crc32fast::hash(&out[start..]),
+            },
+        };
+        Ok((form, place))
+    }
+}
+
+impl Run {
+    /// Makes a run of entries that are in order in `memory`, without a copy.
+    pub(super) fn adopt(memory: Vec<u8>, reservation: Option<Reservation>) -> Result<Self> {
+        let mut writer = RunWriter::new(&memory, Medium::Memory(None));
+        writer.is_in_place = true;
+        writer.add_all()?;
+        Ok(writer.finish()?.holding(memory, reservation))
     }
 
-    /// The same without a copy, for entries of these `lengths` that are in order in `memory`.
-    pub(crate) fn adopt(
-        memory: Vec<u8>,
-        lengths: impl Iterator<Item = usize>,
-        reservation: Option<Reservation>,
-    ) -> Result<Self> {
-        let mut reader = Reader(&memory);
-        let entries = lengths.map(|len| reader.take(len).expect("the entries are in the memory"));
-        let run = Self::cut(entries, |_, range| Ok(Content::Memory(range)))?;
-        Ok(run.holding(memory, reservation))
-    }
-
-    fn holding(self, mut memory: Vec<u8>, reservation: Option<Reservation>) -> Self {
+    fn holding(self, mut memory: Vec<u8>, mut reservation: Option<Reservation>) -> Self {
         memory.shrink_to_fit();
+        if let Some(reservation) = &mut reservation {
+            reservation.shrink_to(memory.len());
+        }
         Self {
             memory,
             _reservation: reservation,
             ..self
         }
-    }
-
-    /// Cuts `entries` into blocks. `keep` is given those of each, and where they are among all of the run's bytes.
-    fn cut<'a>(
-        entries: impl Iterator<Item = &'a [u8]>,
-        mut keep: impl FnMut(&[&'a [u8]], Range<usize>) -> Result<Content>,
-    ) -> Result<Self> {
-        let (mut run, mut entries, mut block) = (Self::default(), entries.peekable(), Vec::new());
-        while let Some(first) = entries.next() {
-            let (mut bytes, mut last) = (first.len(), first);
-            block.clear();
-            block.push(first);
-            while let Some(entry) =
-                entries.next_if(|it| bytes + it.len() <= BLOCK_BYTES || key_of(it) == key_of(last))
-            {
-                block.push(entry);
-                (bytes, last) = (bytes + entry.len(), entry);
-            }
-            run.blocks.push(Block {
-                content: keep(&block, run.bytes..run.bytes + bytes)?,
-                first_key: front::<BOUND_BYTES>(key_of(first)).into(),
-                last_key: upper_bound(key_of(last)),
-                weight: bytes + block.len() * ENTRY_WEIGHT,
-            });
-            run.bytes += bytes;
-            run.largest_block_bytes = run.largest_block_bytes.max(bytes);
-        }
-        Ok(run)
     }
 
     /// Calls `found` with each entry that starts with one of the ascending `prefixes`, and the number of that prefix.
@@ -314,28 +415,32 @@ impl Run {
 impl Block {
     /// `memory` is its run's.
     fn read<'a>(&self, memory: &'a [u8]) -> Result<Cow<'a, [u8]>> {
-        match &self.content {
-            Content::Memory(range) => {
-                let block = &memory[range.clone()];
-                fetch(block.iter().take(BLOCK_BYTES).step_by(CACHE_LINE_BYTES));
-                Ok(Cow::Borrowed(block))
+        let damaged = || Error::damaged("a scratch file");
+        let kept = match &self.place {
+            Place::Memory(range) => {
+                let kept = &memory[range.clone()];
+                fetch(kept.iter().take(BLOCK_BYTES).step_by(CACHE_LINE_BYTES));
+                Cow::Borrowed(kept)
             }
-            Content::Disk {
+            Place::Disk {
                 file,
                 offset,
                 len,
                 checksum,
             } => {
-                let mut packed = vec![0; *len];
-                file.read_exact_at(&mut packed, *offset)?;
-                let block = (crc32fast::hash(&packed) == *checksum)
-                    .then(|| lz4_flex::decompress_size_prepended(&packed));
-                block
-                    .and_then(Result::ok)
-                    .map(Cow::Owned)
-                    .ok_or_else(|| Error::damaged("a scratch file"))
+                let mut kept = vec![0; *len];
+                file.read_exact_at(&mut kept, *offset)?;
+                if crc32fast::hash(&kept) != *checksum {
+                    return Err(damaged());
+                }
+                Cow::Owned(kept)
             }
-        }
+        };
+        Ok(match self.form {
+            Form::Plain => kept,
+            Form::Shorthand => shorthand::read(&kept, self.bytes).into(),
+            Form::Lz4 => (lz4_flex::decompress(&kept, self.bytes).map_err(|_| damaged())?).into(),
+        })
     }
 }
 
@@ -372,7 +477,7 @@ pub(crate) fn split_keys_by_cost(
 type LongAbbreviation = (u128, u128);
 
 #[inline(always)]
-fn abbreviate_long(key: &[u8]) -> LongAbbreviation {
+pub(super) fn abbreviate_long(key: &[u8]) -> LongAbbreviation {
     let rest = key.get(size_of::<u128>()..).unwrap_or_default();
     (abbreviate(key), abbreviate(rest))
 }
@@ -604,13 +709,11 @@ mod tests {
         entries: impl Iterator<Item = Entry<'a>>,
         file: Option<&mut RunFile>,
     ) -> Result<Run> {
-        let encoded = Vec::from_iter(entries.map(|entry| {
-            let mut bytes = Vec::new();
-            put_entry(&mut bytes, entry);
-            bytes
-        }));
-        let medium = file.map_or(Medium::Memory(0, None), Medium::File);
-        Run::write(encoded.iter().map(Vec::as_slice), medium)
+        let mut buffer = Vec::new();
+        entries.for_each(|entry| put_entry(&mut buffer, entry));
+        let mut writer = RunWriter::new(&buffer, file.map_or(Medium::Memory(None), Medium::File));
+        writer.add_all()?;
+        writer.finish()
     }
 
     #[test]
@@ -652,7 +755,7 @@ mod tests {
             Some(&mut file),
         )
         .unwrap();
-        let Content::Disk { checksum, .. } = &mut run.blocks[1].content else {
+        let Place::Disk { checksum, .. } = &mut run.blocks[1].place else {
             panic!("the run is in a file")
         };
         *checksum ^= 1;

@@ -5,30 +5,15 @@ use std::sync::Arc;
 use siding_disk::{Error, Result};
 
 use crate::keys::Sink;
-use crate::sort::run::{Entry, Medium, Run, RunFile, Scratch, abbreviate, key_of, put_entry};
+use crate::sort::order::{Slot, StemLen, visit_sorted};
+use crate::sort::run::{Entry, Medium, Run, RunFile, RunWriter, Scratch, key_of, put_entry};
 
-/// Fewer ties than this, or ties that go on for longer, are settled by comparing whole keys.
-const TIED_SLOTS_MIN: usize = 4;
-const ABBREVIATED_BYTES_MAX: usize = 64;
+/// The table and the series of a row's key.
+const ROW_STEM_LEN: usize = 13;
+/// What sorting takes for each entry. Lists of slots grow by doubling.
+const SLOT_BYTES: usize = size_of::<Slot>() * 3 / 2;
 /// A buffer that outgrows this takes its whole budget at once. Doubling would copy it, and touch twice the pages.
 const DOUBLED_BYTES_MAX: usize = 256 << 10;
-
-/// What is sorted in place of an entry.
-#[derive(Clone, Copy)]
-#[repr(Rust, packed(8))]
-struct Slot {
-    abbreviation: u128,
-    /// Where the entry is in the buffer. Knowing its length lets the processor fetch the next ones while it copies this one.
-    start: u32,
-    len: u32,
-}
-
-impl Slot {
-    #[inline]
-    fn entry(self, entries: &[u8]) -> &[u8] {
-        &entries[self.start as usize..][..self.len as usize]
-    }
-}
 
 pub(crate) struct Sorter {
     scratch: Arc<Scratch>,
@@ -36,7 +21,10 @@ pub(crate) struct Sorter {
     /// How much of the memory for runs it leaves to others.
     spare: usize,
     entries: Vec<u8>,
-    slots: Vec<Slot>,
+    count: usize,
+    /// Where the last of them starts.
+    last: usize,
+    stem_len: StemLen,
     /// Whether the buffer's entries came in order, as a merge's rows do. They are then neither sorted nor copied.
     is_in_order: bool,
     file: Option<RunFile>,
@@ -53,7 +41,9 @@ impl Sorter {
             budget,
             spare: 0,
             entries: Vec::new(),
-            slots: Vec::new(),
+            count: 0,
+            last: 0,
+            stem_len: |_| ROW_STEM_LEN,
             is_in_order: true,
             file: None,
             runs: Vec::new(),
@@ -69,22 +59,23 @@ impl Sorter {
         }
     }
 
+    /// For other keys than rows'. It sorts any rightly, and those with these stems most quickly.
+    pub(crate) fn with_stems(self, stem_len: StemLen) -> Self {
+        Self { stem_len, ..self }
+    }
+
     #[inline]
     pub(crate) fn add(&mut self, entry: Entry<'_>) {
         let start = self.entries.len();
         if start > DOUBLED_BYTES_MAX && self.entries.capacity() < self.budget {
             self.entries.reserve_exact(self.budget);
         }
-        let follows = |last: &Slot| key_of(last.entry(&self.entries)) <= entry.0;
-        self.is_in_order = self.is_in_order && self.slots.last().is_none_or(follows);
+        let last = std::mem::replace(&mut self.last, start);
+        self.is_in_order =
+            self.is_in_order && (start == 0 || key_of(&self.entries[last..]) <= entry.0);
         put_entry(&mut self.entries, entry);
-        let end = u32::try_from(self.entries.len()).expect("no row comes near 4 GB");
-        self.slots.push(Slot {
-            abbreviation: abbreviate(entry.0),
-            start: start as u32,
-            len: end - start as u32,
-        });
-        if self.entries.len() + size_of_val(&self.slots[..]) >= self.budget {
+        self.count += 1;
+        if self.entries.len() + self.count * SLOT_BYTES >= self.budget {
             self.end_run(false);
         }
     }
@@ -110,16 +101,16 @@ impl Sorter {
     /// Frees the buffer, for a sorter that has had all its entries and may wait long.
     pub(crate) fn set_aside(&mut self) -> Result<()> {
         self.end_run(false);
-        (self.entries, self.slots) = Default::default();
+        self.entries = Vec::new();
         self.status()
     }
 
     fn end_run(&mut self, stays_in_memory: bool) {
-        if !self.slots.is_empty() && self.failure.is_none() {
+        if self.count > 0 && self.failure.is_none() {
             self.failure = self.write_run(stays_in_memory).err();
         }
         self.entries.clear();
-        self.slots.clear();
+        self.count = 0;
         self.is_in_order = true;
     }
 
@@ -128,46 +119,25 @@ impl Sorter {
         let reservation = self.scratch.reserve(bytes, self.spare);
         let medium = if stays_in_memory || reservation.is_some() {
             if self.is_in_order {
-                let lengths = self.slots.iter().map(|slot| slot.len as usize);
-                let run = Run::adopt(std::mem::take(&mut self.entries), lengths, reservation)?;
+                let run = Run::adopt(std::mem::take(&mut self.entries), reservation)?;
                 self.runs.push(run);
                 return Ok(());
             }
-            Medium::Memory(bytes, reservation)
+            Medium::Memory(reservation)
         } else {
             Medium::File(match &mut self.file {
                 Some(file) => file,
                 none => none.insert(RunFile::create_in(&self.scratch.folder)?),
             })
         };
-        if !self.is_in_order {
-            sort(&mut self.slots, &self.entries, 0);
+        let mut writer = RunWriter::new(&self.entries, medium);
+        if self.is_in_order {
+            writer.add_all()?;
+        } else {
+            visit_sorted(&self.entries, self.stem_len, |range| writer.add(range))?;
         }
-        let entries = self.slots.iter().map(|slot| slot.entry(&self.entries));
-        self.runs.push(Run::write(entries, medium)?);
+        self.runs.push(writer.finish()?);
         Ok(())
-    }
-}
-
-/// Sorts slots whose keys agree in their first `depth` bytes, and are abbreviated from there.
-///
-/// Keys start with ids that many of them share. Comparing those in full would miss the processor's
-/// cache twice for each comparison, so ties are abbreviated again further on, and sorted by that.
-/// The sort is stable, which keeps equal keys in order and is quick on sorted stretches.
-fn sort(slots: &mut [Slot], entries: &[u8], depth: usize) {
-    let key = |slot: Slot| key_of(slot.entry(entries));
-    slots.sort_by_key(|slot| slot.abbreviation);
-
-    let depth = depth + size_of::<u128>();
-    for tied in slots.chunk_by_mut(|one, next| { one.abbreviation } == { next.abbreviation }) {
-        if tied.len() < TIED_SLOTS_MIN || depth >= ABBREVIATED_BYTES_MAX {
-            tied.sort_by_key(|slot| key(*slot));
-            continue;
-        }
-        for slot in tied.iter_mut() {
-            slot.abbreviation = abbreviate(key(*slot).get(depth..).unwrap_or_default());
-        }
-        sort(tied, entries, depth);
     }
 }
 
@@ -194,8 +164,9 @@ mod tests {
     proptest! {
         #[test]
         fn the_last_value_of_each_key_comes_back_in_order(
-            mut entries in vec((vec(0..3u8, 0..4), prop::option::of(0..3000usize)), 0..200),
-            prefix_len in prop::sample::select(vec![0, 15, 30, 70]),
+            mut entries in vec((vec(0..3u8, 0..4), prop::option::of(0..3000usize)), 0..400),
+            prefix_len in prop::sample::select(vec![0, 3, 11, 15, 23, 30, 70, 100]),
+            value_len_limit in prop::sample::select(vec![1, 24, 3000]),
             budget in 100..200_000usize,
             memory in 0..200_000usize,
             parts in 1..5usize,
@@ -205,11 +176,12 @@ mod tests {
             entries[..in_order].sort_by(|one, other| one.0.cmp(&other.0));
             let folder = tempfile::tempdir().unwrap();
             let scratch = Scratch::new(folder.path().to_owned(), memory);
-            let mut sorter = Sorter::new(&scratch, budget);
+            let stem_len = |key: &[u8]| [2, 0, 1, 13][key.first().map_or(0, |it| *it % 4) as usize];
+            let mut sorter = Sorter::new(&scratch, budget).with_stems(stem_len);
             let mut expected = BTreeMap::new();
             for (suffix, len) in entries {
                 let key = [vec![7; prefix_len], suffix].concat();
-                let value = len.map(|len| vec![len as u8; len]);
+                let value = len.map(|len| vec![len as u8; len % value_len_limit]);
                 sorter.add((&key, value.as_deref()));
                 expected.insert(key, value);
             }
