@@ -31,6 +31,11 @@ pub struct Documents {
 }
 
 impl Documents {
+    /// Whether they are so large that each is read only when its turn comes.
+    pub(crate) fn are_large(&self) -> bool {
+        self.unread.len() > 0
+    }
+
     /// How many rows like these come to `room` bytes. The more are asked for at once, the more of them are neighbours.
     pub(crate) fn rows_that_fit(&self, room: usize) -> usize {
         let bytes_for_each = self.records.len().checked_div(self.read.len());

@@ -19,7 +19,7 @@ const ABBREVIATED_BYTES_MAX: usize = 80;
 /// So many entries are brought into the processor's cache together.
 const FETCHED_AT_ONCE: usize = 128;
 /// Nearly all short entries end within this many bytes.
-const FETCHED_BYTES: usize = 40;
+const FETCHED_BYTES: usize = 48;
 
 /// How long a key's stem is, unless the key is shorter. It may depend only on the first byte.
 pub(crate) type StemLen = fn(&[u8]) -> usize;
@@ -74,7 +74,7 @@ pub(super) fn visit_sorted(
             let tied = rest[least..].iter().take_while(|it| it.ties_with(last));
             let some;
             (some, rest) = rest.split_at_mut(least + tied.count());
-            for offset in [0, FETCHED_BYTES] {
+            for offset in [0, FETCHED_BYTES - 1] {
                 fetch(some.iter().filter_map(|it| buffer.get(it.start() + offset)));
             }
             settle_ties(some, buffer, depth + Slot::KEY_BYTES);

@@ -18,7 +18,7 @@ use siding_crdt::RowId;
 /// Both lengths in such an entry take one byte.
 const ENTRY_BYTES_MAX: usize = 96;
 const SHARED_BYTES_MAX: usize = 48;
-const PIECE_BYTES: usize = 32;
+const PIECE_BYTES: usize = 16;
 const SLACK_BYTES: usize = SHARED_BYTES_MAX;
 
 const HEAD_LEN: usize = 4;
@@ -71,7 +71,10 @@ pub(super) fn write(buffer: &[u8], entries: &[Range<usize>], bytes: usize, out: 
             put_array(room, &mut at, id.to_be_bytes());
             name |= IS_NEW;
         }
-        put_piece(room, &mut at, &entry[id_end..], len - id_end);
+        // A whole piece would reach into the next entry, which is not in the processor's cache.
+        for byte in &entry[id_end..len] {
+            put_array(room, &mut at, [*byte]);
+        }
         let [shared, before, after] = [shared, id_start - shared, len - id_end].map(|it| it as u8);
         room[head..head + HEAD_LEN].copy_from_slice(&[shared, before, after, name]);
     }

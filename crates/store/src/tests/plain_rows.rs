@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use siding_crdt::{
-    Cell, ColumnId, Document, Dot, DotSet, HybridTimestamp, Location, Record, RowKey, ScopeId,
+    Cell, ColumnId, Document, Dot, DotSet, FleetId, HybridTimestamp, Location, Record, RowId, RowKey, ScopeId,
     TableId, Version, WriterId,
 };
 
@@ -13,7 +13,7 @@ use crate::gc::live_set::{LiveSet, Reach};
 use crate::keys::Sink;
 use crate::packs::arbitrary::documents;
 use crate::write::chunk_merger::Joiner;
-use crate::write::rewrite::Rewriter;
+use crate::write::rewrite::{Rewriter, Rewritten};
 use crate::write::staged::Plan;
 use crate::{Options, Store, Unindexed};
 
@@ -74,19 +74,62 @@ impl Sink for Keys {
     }
 }
 
+fn written(fleet: FleetId, write: &dyn Fn(&mut Rewriter<Keys>)) -> Keys {
+    let mut out = Rewriter::new(Keys::default(), fleet, None);
+    write(&mut out);
+    let (mut keys, totals) = out.finish();
+    totals.write(&mut keys);
+    keys
+}
+
+fn write_the_long_way(out: &mut Rewriter<Keys>, key: RowKey, old: &Document, new: &Document) {
+    out.document(key, old, new);
+    out.pointers(&Unindexed, key, old, new);
+    out.sums(key, old, new);
+    crate::gc::stub_receipts::record(key, old, new, &mut out.sink);
+}
+
+/// Its users' cells erased and a delete added, in `scope`. Its marks stay as they are, and so may whole items.
+fn deleted_in(row: &Document, scope: ScopeId) -> Document {
+    let mut cells = row.clone().into_all_cells();
+    let Some(first) = cells.iter().find(|it| it.scope == scope).cloned() else {
+        return row.clone();
+    };
+    let place = Dot::new(WriterId(77), 5);
+    for cell in cells.iter_mut().filter(|it| it.scope == scope && it.column.is_user() && !it.is_mark()) {
+        *cell = Cell { place, ..cell.erasure(scope, &[]) };
+    }
+    cells.push(Cell { column: ColumnId::DELETED, place, edit: None, ..first });
+    Document::from_cells(cells)
+}
+
+proptest! {
+    #[test]
+    fn any_row_is_summed_as_the_check_sums_it(
+        row in documents(), change in documents(), scope in 0..4u64, is_plain: bool, is_system: bool,
+    ) {
+        let table = TableId(TableId::FIRST_USER.0 - u32::from(is_system));
+        let key = RowKey::new(table, RowId(RowId::STEP));
+        let (row, scope) = if is_plain { (plain(row, true), SCOPE) } else { (row, ScopeId(scope)) };
+        let grave = deleted_in(&row, scope);
+        let [joined, late] = [&row, &grave].map(|it| it.joined(change.clone()).unwrap_or_default());
+        let states = [Document::EMPTY, &row, &grave, &joined, &late];
+        for (old, new) in states.iter().flat_map(|old| states.map(|new| (*old, new))) {
+            prop_assert_eq!(
+                written(FleetId([1; 32]), &|out| out.row(&Unindexed, key, old, new)),
+                written(FleetId([1; 32]), &|out| write_the_long_way(out, key, old, new))
+            );
+        }
+    }
+}
+
 #[test]
 fn the_short_way_gives_a_plain_row_what_the_long_way_does() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path(), Options::default(), Arc::new(Unindexed)).unwrap();
     let (basis, table) = (store.snapshot(), TableId::FIRST_USER);
     let key = RowKey::new(table, store.new_row_id(table, SCOPE));
-    let written = |write: &dyn Fn(&mut Rewriter<Keys>)| {
-        let mut out = Rewriter::new(Keys::default(), basis.fleet(), None);
-        write(&mut out);
-        let (mut keys, totals) = out.finish();
-        totals.write(&mut keys);
-        keys
-    };
+    let written = |write: &dyn Fn(&mut Rewriter<Keys>)| written(basis.fleet(), write);
     proptest!(|(old in prop::option::of(documents()), change in documents(), is_collected in any::<Option<bool>>())| {
         let mut plan = Plan::keeping(&basis);
         plan.live_sets.extend(is_collected.map(live_set));
@@ -101,19 +144,15 @@ fn the_short_way_gives_a_plain_row_what_the_long_way_does() {
         if joiner.is_stored_as_it_came(key, &old, &change).unwrap() {
             let ((new, _), mut record) = (joined.as_ref().unwrap(), Vec::new());
             change.encode(&mut record);
+            let rows = [Rewritten { key, old: old.clone(), new: change.clone(), record: Some(Record(&record)) }];
             prop_assert_eq!(
-                written(&|out| out.encoded_insert(&Unindexed, key, &change, Record(&record))),
+                written(&|out| out.rows(&Unindexed, &rows)),
                 written(&|out| out.row(&Unindexed, key, &old, new))
             );
         }
         // What is left of a collected row has an epitaph, which has no place yet.
         if let Some((new, _)) = joined.filter(|_| is_collected != Some(true)) {
-            let long_way = written(&|out| {
-                out.document(key, &old, &new);
-                out.pointers(&Unindexed, key, &old, &new);
-                out.sums(key, &old, &new);
-                crate::gc::stub_receipts::record(key, &old, &new, &mut out.sink);
-            });
+            let long_way = written(&|out| write_the_long_way(out, key, &old, &new));
             prop_assert_eq!(written(&|out| out.row(&Unindexed, key, &old, &new)), long_way);
         }
     });

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
-use siding_crdt::{Document, RowKey, ScopeId, ScopeSet, Version};
+use siding_crdt::{Document, Record, RowKey, ScopeId, ScopeSet, Version};
 use siding_disk::Result;
 
 use crate::gc::forget::without_hidden;
@@ -23,15 +23,25 @@ use crate::read::lookup::DocumentReader;
 use crate::read::snapshot::Snapshot;
 use crate::write::head_start::is_derived;
 use crate::write::placer::{Placer, needs_place};
-use crate::write::rewrite::Rewriter;
+use crate::write::rewrite::{Rewriter, Rewritten};
 use crate::write::settle::Settler;
 use crate::write::staged::{Plan, Spool, Staged};
 
 /// Bounds the memory of a chunk of small changes to large rows.
 const UNPLACED_BYTES_MAX: usize = 1 << 20;
+/// So many rows are decoded, then joined and then written. That keeps both the code of each step and the rows in the
+/// processor's caches.
+const ROWS_AT_ONCE: usize = 16;
 
-/// A row as it was and as it is to be, with where its copies have come from.
-type Unplaced = (RowKey, Document, Document, Sources);
+/// What has been joined of a chunk, and is still to be written.
+#[derive(Default)]
+struct Joined<'r> {
+    placed: Vec<Rewritten<'r>>,
+    unplaced: Vec<Rewritten<'r>>,
+    /// For each of those, where its copies have come from.
+    sources: Vec<Sources>,
+    unplaced_bytes: usize,
+}
 
 pub(crate) struct ChunkMerger<'a, 'p> {
     joiner: Joiner<'a>,
@@ -66,47 +76,68 @@ impl<'a, 'p> ChunkMerger<'a, 'p> {
 
     pub(crate) fn merge(&mut self, chunk: &Chunk) -> Result<()> {
         let stored = self.stored.documents(&chunk.keys()?)?;
-        let (mut unplaced, mut bytes) = (Vec::new(), 0);
+        // A head start's rows are written at once, and all rows must come in order.
+        let is_singly = self.has_head_start || stored.are_large();
+        let at_once = if is_singly { 1 } else { ROWS_AT_ONCE };
         let mut records = self.has_head_start.then(|| chunk.records_by_row());
-        for (row, old) in chunk.rows_with_records().zip(stored) {
-            let ((key, mut change, record), old) = (row?, old?);
-            if let Some(records) = records.as_mut().and_then(Iterator::next)
-                && self.complete_head_start(key, &change, &records)?
-            {
-                continue;
+        let mut rows = chunk.rows_with_records().zip(stored);
+        let (mut decoded, mut joined) = (Vec::with_capacity(at_once), Joined::default());
+        loop {
+            for (row, old) in rows.by_ref().take(at_once) {
+                decoded.push((row?, old?));
             }
-            if self.version != Version::PENDING {
-                stamp(&mut change, self.version);
-            } else if let Some(record) = record
-                && self.joiner.is_stored_as_it_came(key, &old, &change)?
-            {
-                self.out
-                    .encoded_insert(&*self.joiner.plan.schema, key, &change, record);
-                self.note_location(key, &change)?;
-                continue;
+            if decoded.is_empty() {
+                return self.place(&mut joined);
             }
-            let is_write = self.version != Version::PENDING && needs_place(&change);
-            let joined = self.joiner.join(key, &old, change)?;
-            let is_placed = joined.as_ref().is_none_or(|(new, _)| !needs_place(new));
-            if is_write && is_placed {
-                self.placer.lock().note_lost_write();
+            for ((key, change, record), old) in decoded.drain(..) {
+                if let Some(records) = records.as_mut().and_then(Iterator::next)
+                    && self.complete_head_start(key, &change, &records)?
+                {
+                    continue;
+                }
+                self.join(key, old, (change, record), &mut joined)?;
             }
-            let Some((new, sources)) = joined else {
-                continue;
-            };
-            if is_placed && sources.is_empty() && home_of_moved(key, &new).is_none() {
-                // At once, while the row is in the processor's cache.
-                self.write(key, &old, &new)?;
-                continue;
-            }
-            bytes += value_bytes(&old);
-            unplaced.push((key, old, new, sources));
-            if bytes > UNPLACED_BYTES_MAX {
-                self.place(std::mem::take(&mut unplaced))?;
-                bytes = 0;
+            self.write(&joined.placed)?;
+            joined.placed.clear();
+            if joined.unplaced_bytes > UNPLACED_BYTES_MAX {
+                self.place(&mut joined)?;
             }
         }
-        self.place(unplaced)
+    }
+
+    /// Adds the row to `joined`, unless it stays as it is.
+    #[inline]
+    fn join<'r>(
+        &mut self,
+        key: RowKey,
+        old: Document,
+        (mut change, record): (Document, Option<Record<'r>>),
+        joined: &mut Joined<'r>,
+    ) -> Result<()> {
+        if self.version != Version::PENDING {
+            stamp(&mut change, self.version);
+        } else if record.is_some() && self.joiner.is_stored_as_it_came(key, &old, &change)? {
+            joined.placed.push(Rewritten { key, old, new: change, record });
+            return Ok(());
+        }
+        let is_write = self.version != Version::PENDING && needs_place(&change);
+        let outcome = self.joiner.join(key, &old, change)?;
+        let is_placed = outcome.as_ref().is_none_or(|(new, _)| !needs_place(new));
+        if is_write && is_placed {
+            self.placer.lock().note_lost_write();
+        }
+        let Some((new, sources)) = outcome else {
+            return Ok(());
+        };
+        let row = Rewritten { key, old, new, record: None };
+        if is_placed && sources.is_empty() && home_of_moved(key, &row.new).is_none() {
+            joined.placed.push(row);
+        } else {
+            joined.unplaced_bytes += value_bytes(&row.old);
+            joined.unplaced.push(row);
+            joined.sources.push(sources);
+        }
+        Ok(())
     }
 
     /// Writes a new row whose insert the head start has derived, and tells whether it has. For any other it takes back what
@@ -141,22 +172,28 @@ impl<'a, 'p> ChunkMerger<'a, 'p> {
         Ok(false)
     }
 
-    /// One turn at the placer for all of `rows` gives neighbouring rows neighbouring positions, which are cheap to send.
-    fn place(&mut self, mut rows: Vec<Unplaced>) -> Result<()> {
+    /// Places and writes the unplaced rows. One turn at the placer for all gives neighbouring rows neighbouring positions,
+    /// which are cheap to send.
+    fn place(&mut self, joined: &mut Joined) -> Result<()> {
+        let mut rows = std::mem::take(&mut joined.unplaced);
+        joined.unplaced_bytes = 0;
         let mut placer = self.placer.lock();
-        for (key, old, new, sources) in &mut rows {
-            placer.place(*key, new, sources, old.scope())?;
+        for (row, sources) in rows.iter_mut().zip(joined.sources.drain(..)) {
+            placer.place(row.key, &mut row.new, &sources, row.old.scope())?;
         }
         drop(placer);
-        rows.iter()
-            .try_for_each(|(key, old, new, _)| self.write(*key, old, new))
+        rows.chunks(ROWS_AT_ONCE).try_for_each(|it| self.write(it))
     }
 
-    fn write(&mut self, key: RowKey, old: &Document, new: &Document) -> Result<()> {
-        self.out.row(&*self.joiner.plan.schema, key, old, new);
-        // A move that loses leaves the location as it is, and may still have taken children along.
-        if old.location_cell() != new.location_cell() || (has_wandered(new) && !has_wandered(old)) {
-            self.note_location(key, new)?;
+    fn write(&mut self, rows: &[Rewritten]) -> Result<()> {
+        self.out.rows(&*self.joiner.plan.schema, rows);
+        for Rewritten { key, old, new, .. } in rows {
+            // A move that loses leaves the location as it is, and may still have taken children along.
+            if old.location_cell() != new.location_cell()
+                || (has_wandered(new) && !has_wandered(old))
+            {
+                self.note_location(*key, new)?;
+            }
         }
         Ok(())
     }
