@@ -54,7 +54,10 @@ pub(super) fn visit_sorted(
     stem_len: StemLen,
     mut visit: impl FnMut(Range<usize>) -> Result<()>,
 ) -> Result<()> {
-    assert!(u32::try_from(buffer.len()).is_ok(), "no row comes near 4 GB");
+    assert!(
+        u32::try_from(buffer.len()).is_ok(),
+        "no row comes near 4 GB"
+    );
     let (mut stems, mut start) = (HashMap::<_, Vec<Slot>>::default(), 0);
     while start < buffer.len() {
         let (key, end) = entry_at(buffer, start);

@@ -33,7 +33,8 @@ const NO_ID: u8 = 0x80;
 
 /// Whether these `entries` of `buffer` can be written in shorthand. Its very last ones cannot.
 pub(super) fn suits(buffer: &[u8], entries: &[Range<usize>]) -> bool {
-    let fits = |it: &Range<usize>| it.len() <= ENTRY_BYTES_MAX && it.end + SLACK_BYTES <= buffer.len();
+    let fits =
+        |it: &Range<usize>| it.len() <= ENTRY_BYTES_MAX && it.end + SLACK_BYTES <= buffer.len();
     entries.iter().all(fits)
 }
 
@@ -186,7 +187,10 @@ mod tests {
 
     /// Mostly zeros, so that entries begin alike and ids have series in common.
     fn bytes(most: usize) -> impl Strategy<Value = Vec<u8>> {
-        vec(prop_oneof![12 => Just(0), 1 => 0..2u8, 1 => any::<u8>()], 0..=most)
+        vec(
+            prop_oneof![12 => Just(0), 1 => 0..2u8, 1 => any::<u8>()],
+            0..=most,
+        )
     }
 
     proptest! {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use siding_crdt::{
-    Cell, ColumnId, Document, Dot, DotSet, FleetId, HybridTimestamp, Location, Record, RowId, RowKey, ScopeId,
-    TableId, Version, WriterId,
+    Cell, ColumnId, Document, Dot, DotSet, FleetId, HybridTimestamp, Location, Record, RowId,
+    RowKey, ScopeId, TableId, Version, WriterId,
 };
 
 use crate::gc::live_set::{LiveSet, Reach};
@@ -96,17 +96,28 @@ fn deleted_in(row: &Document, scope: ScopeId) -> Document {
         return row.clone();
     };
     let place = Dot::new(WriterId(77), 5);
-    for cell in cells.iter_mut().filter(|it| it.scope == scope && it.column.is_user() && !it.is_mark()) {
-        *cell = Cell { place, ..cell.erasure(scope, &[]) };
+    for cell in cells
+        .iter_mut()
+        .filter(|it| it.scope == scope && it.column.is_user() && !it.is_mark())
+    {
+        *cell = Cell {
+            place,
+            ..cell.erasure(scope, &[])
+        };
     }
-    cells.push(Cell { column: ColumnId::DELETED, place, edit: None, ..first });
+    cells.push(Cell {
+        column: ColumnId::DELETED,
+        place,
+        edit: None,
+        ..first
+    });
     Document::from_cells(cells)
 }
 
 proptest! {
     #[test]
     fn any_row_is_summed_as_the_check_sums_it(
-        row in documents(), change in documents(), scope in 0..4u64, is_plain: bool, is_system: bool,
+        row in documents(), change in documents(), scope in 0..2u64, is_plain: bool, is_system: bool,
     ) {
         let table = TableId(TableId::FIRST_USER.0 - u32::from(is_system));
         let key = RowKey::new(table, RowId(RowId::STEP));

@@ -117,7 +117,12 @@ impl<'a, 'p> ChunkMerger<'a, 'p> {
         if self.version != Version::PENDING {
             stamp(&mut change, self.version);
         } else if record.is_some() && self.joiner.is_stored_as_it_came(key, &old, &change)? {
-            joined.placed.push(Rewritten { key, old, new: change, record });
+            joined.placed.push(Rewritten {
+                key,
+                old,
+                new: change,
+                record,
+            });
             return Ok(());
         }
         let is_write = self.version != Version::PENDING && needs_place(&change);
@@ -129,7 +134,12 @@ impl<'a, 'p> ChunkMerger<'a, 'p> {
         let Some((new, sources)) = outcome else {
             return Ok(());
         };
-        let row = Rewritten { key, old, new, record: None };
+        let row = Rewritten {
+            key,
+            old,
+            new,
+            record: None,
+        };
         if is_placed && sources.is_empty() && home_of_moved(key, &row.new).is_none() {
             joined.placed.push(row);
         } else {
