@@ -6,14 +6,54 @@
 
 #![allow(unsafe_code, reason = "all of this is an interface with C")]
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::CStr;
 use std::ptr::null_mut;
 
 use libc::c_void;
 use tikv_jemalloc_sys as jemalloc;
+use tikv_jemallocator::Jemalloc;
 
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Allocator = Allocator;
+
+/// A larger block may never be used in full, so its pages are better left to the kernel.
+const CLEARED_BYTES_MAX: usize = 1 << 20;
+
+/// jemalloc, except that it writes the zeros of a block itself. For one of 14 kB or more, jemalloc would give the pages back to
+/// the kernel and have each faulted in again. That was a quarter of a merge's page faults (`journal/merge-caches.md`).
+struct Allocator;
+
+// SAFETY: every block is jemalloc's, and each call has the contract of the one that it is passed on to.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        if layout.size() > CLEARED_BYTES_MAX {
+            return unsafe { Jemalloc.alloc_zeroed(layout) };
+        }
+        let block = unsafe { Jemalloc.alloc(layout) };
+        if !block.is_null() {
+            // SAFETY: the block is new, and of this size.
+            unsafe { block.write_bytes(0, layout.size()) };
+        }
+        block
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        unsafe { Jemalloc.realloc(block, layout, size) }
+    }
+}
 
 /// Without a thread of its own, jemalloc returns freed memory only while it is in use. A tablet that
 /// had just enrolled then kept 23 MB of private memory for good, and with one it is down to 17 MB
