@@ -28,7 +28,7 @@ use siding_platform::files::FileExt;
 use crate::sort::shorthand;
 
 const BLOCK_BYTES: usize = 16 << 10;
-/// Blocks go to a file once they come to this much.
+/// Blocks go to a file in writes of up to this much, or one by one if they are larger.
 const WRITE_BYTES: usize = 64 << 10;
 /// An index's key can be a whole large value, so only this much of one is kept in memory.
 const BOUND_BYTES: usize = 256;
@@ -309,7 +309,7 @@ impl<'a> RunWriter<'a> {
     fn keep_block(&mut self) -> Result<(Form, Place)> {
         match &mut self.medium {
             Medium::Memory(_) if self.out.is_empty() => self.out.reserve_exact(self.buffer.len()),
-            Medium::File(file) if self.out.len() >= WRITE_BYTES => {
+            Medium::File(file) if self.out.len() + self.bytes > WRITE_BYTES => {
                 file.append(&self.out)?;
                 self.out.clear();
             }
@@ -331,7 +331,11 @@ impl<'a> RunWriter<'a> {
         } else {
             self.gathered.clear();
             gather(&mut self.gathered);
-            out.extend_from_slice(&lz4_flex::compress(&self.gathered));
+            // A huge block is not copied again.
+            match lz4_flex::compress(&self.gathered) {
+                compressed if out.is_empty() => *out = compressed,
+                compressed => out.extend_from_slice(&compressed),
+            }
             Form::Lz4
         };
         let place = match &self.medium {

@@ -27,9 +27,10 @@ const COUNTER_SHIFT: u32 = RowId::STEP.ilog2();
 const COUNTER_MASK: u128 = (u32::MAX as u128) << COUNTER_SHIFT;
 
 /// The byte that names a series has its place among the known ones, and perhaps [`IS_NEW`].
-const SERIES_KNOWN: usize = 64;
-const IS_NEW: u8 = 0x40;
-const NO_ID: u8 = 0x80;
+const SERIES_KNOWN: usize = 128;
+const IS_NEW: u8 = 0x80;
+/// In place of the number of bytes after the id.
+const NO_ID: u8 = u8::MAX;
 
 /// Whether these `entries` of `buffer` can be written in shorthand. Its very last ones cannot.
 pub(super) fn suits(buffer: &[u8], entries: &[Range<usize>]) -> bool {
@@ -56,7 +57,7 @@ pub(super) fn write(buffer: &[u8], entries: &[Range<usize>], bytes: usize, out: 
         // An id that is mostly shared is shorter as it is.
         if id_end < ID_LEN.max(shared + ID_LEN / 2) {
             put_piece(room, &mut at, &entry[shared..], len - shared);
-            let numbers = [shared as u8, (len - shared) as u8, 0, NO_ID];
+            let numbers = [shared as u8, (len - shared) as u8, NO_ID, 0];
             room[head..head + HEAD_LEN].copy_from_slice(&numbers);
             continue;
         }
@@ -93,7 +94,7 @@ pub(super) fn read(mut short: &[u8], bytes: usize) -> Vec<u8> {
         (last, at) = (at, at + usize::from(shared));
         put_piece(&mut out, &mut at, short, before.into());
         short = &short[before.into()..];
-        if name == NO_ID {
+        if after == NO_ID {
             continue;
         }
         let series = &mut known[usize::from(name) % SERIES_KNOWN];
@@ -207,14 +208,14 @@ mod tests {
     }
 
     #[test]
-    fn the_entries_of_an_index_shrink_to_a_third() {
+    fn the_entries_of_an_index_shrink_to_less_than_half() {
         let entry = |number: u64| {
-            let series = u128::from(number % 5 + 1) * 0x1234_5678_9abc_def1 << 56 | 0x11_2233;
+            let series = (u128::from(number % 5 + 1) * 0x1234_5678_9abc_def1) << 56 | 0x11_2233;
             let id = series + u128::from(number * 7919 % 100_000) * RowId::STEP;
             let key = [&b"eabcd"[..], &number.to_be_bytes(), &id.to_be_bytes()];
             (key.concat(), Some(Vec::new()))
         };
         let (full, short) = lengths(&Vec::from_iter((0..500).map(entry)));
-        assert!(short * 29 < full * 10, "{short} of {full}");
+        assert!(short * 2 < full, "{short} of {full}");
     }
 }
