@@ -553,8 +553,6 @@ def packed_rows_match_a_model(f, rows=100000, seconds=60):
     f.note(len(acknowledged), "commits")
 
 
-@expected_failure
-@by_hand("it depends on when compactions run")
 @case("stuck", "STORE-2")
 def compaction_by_levels_sticks_on_a_full_disk(f):
     """A disk has 1.4 times the folder, and fills. A table that does not grow must take updates again, with no operator."""

@@ -1,11 +1,9 @@
 """A depot whose tablet keeps rewriting every row."""
-from rig import by_hand, case, expected_failure
+from rig import case
 from steps_store import READINGS, insert, log, small_disk
 from steps_sync import founder
 
 
-@expected_failure
-@by_hand("it takes minutes, and the race with compaction decides how soon it fails")
 @case("stuck", "LEFT-18")
 def large_merges_restart_a_depot_on_a_disk_of_the_recommended_size(f):
     """The database settles at about 33 MB."""

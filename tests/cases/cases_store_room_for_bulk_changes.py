@@ -2,10 +2,9 @@
 import subprocess
 import time
 
-import psycopg
 from rig import Profile, answer, case, errors, expected_failure, until
 from steps_sizes import NOTES
-from steps_store import log, small_disk
+from steps_store import small_disk
 
 READINGS = ["CREATE TABLE readings (id int PRIMARY KEY, region int NOT NULL, mm int, note text)", "CREATE INDEX ON readings (mm)",
             "SELECT siding.set_scope_column('readings', 'region')"]
@@ -15,17 +14,7 @@ def whole_folder_mb(node):
     return int(subprocess.run(["du", "-smL", node.dir], capture_output=True, text=True).stdout.split()[0])
 
 
-def check_between_restarts(node):
-    """A large merge can make a node on such a disk restart once it has ended (LEFT-18). No other restart is excused."""
-    end = time.monotonic() + 60
-    while str(found := answer(node, "SELECT * FROM siding.check()")).startswith(("ERROR 57P0", "ERROR None")):
-        if "compaction is running out of room" not in log(node) or time.monotonic() > end:
-            break
-        time.sleep(0.5)
-    return found
-
-
-def bulk_change_for_a_tablet(f, change, times, writer="depot", rows=300_000, may_restart=False):
+def bulk_change_for_a_tablet(f, change, times, writer="depot", rows=300_000):
     f.opts.tablet_cache_mb = "256"
     depot, tablet = f.pair(NOTES, *READINGS)
     {"depot": depot, "tablet": tablet}[writer].run(
@@ -42,7 +31,7 @@ def bulk_change_for_a_tablet(f, change, times, writer="depot", rows=300_000, may
         has_come = until(lambda: answer(tablet, "SELECT count(*) FROM notes") == [("1",)], 60, 0.5)
         f.expect(has_come, f"converges: with a folder of {whole_folder_mb(tablet)} MB on a disk of {folder * times}, the tablet gets nothing: {errors(tablet)}")
         if has_come:
-            found = check_between_restarts(tablet) if may_restart else answer(tablet, "SELECT * FROM siding.check()")
+            found = answer(tablet, "SELECT * FROM siding.check()")
             f.expect(not found, f"siding.check: the tablet is not sound: {found}")
         tablet.stop()
 
@@ -64,7 +53,7 @@ def tablet_on_the_recommended_disk_takes_the_drop_of_a_table(f):
 @case("held")
 def tablet_on_the_recommended_disk_takes_an_update_of_its_rows(f):
     """The same, but the depot updates a column of each row."""
-    bulk_change_for_a_tablet(f, "UPDATE readings SET mm = mm + 1", 4, may_restart=True)
+    bulk_change_for_a_tablet(f, "UPDATE readings SET mm = mm + 1", 4)
 
 
 @case("held")
@@ -87,13 +76,7 @@ def updates_of_other_regions(f, visit, visits=7):
         depot.start()
         states, sizes = set(), []
         for n in range(visits):
-            try:
-                visit(f.add(f"tablet-{n}", [depot], (n % 7,), start=False))
-            except psycopg.OperationalError:
-                if "compaction is running out of room" not in log(depot):
-                    raise
-                states.add("a restart for room")
-                break
+            visit(f.add(f"tablet-{n}", [depot], (n % 7,), start=False))
             states |= {depot.state(f"UPDATE readings SET mm = mm + 1 WHERE region IN (7, 8, 9) AND id % 3 = {part % 3}") for part in range(6)}
             time.sleep(5)
             sizes.append(whole_folder_mb(depot))

@@ -30,8 +30,6 @@ const SHORTEST_RUN: Duration = Duration::from_secs(3);
 /// How long a node that has set a usable database aside waits when no peer is sending, and when one is there and gets nowhere.
 const SILENCE_PATIENCE: Duration = Duration::from_secs(15);
 const STALL_PATIENCE: Duration = Duration::from_secs(90);
-/// It is a commit that finds the disk too small, and its client should hear that it succeeded before the node restarts.
-const ANSWER_TIME: Duration = Duration::from_millis(500);
 const FIRST_RECHECK_PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_RECHECK_PAUSE: Duration = Duration::from_secs(24 * 3600);
 
@@ -164,12 +162,6 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network, bell: &Bell
         // Asked again, since reading the damaged database has taken time.
         if should_offer && network.should_offer_salvage() && store.begin_trial().unwrap_or(false) {
             return offer_salvage(store, network);
-        }
-        if store.has_outgrown_disk() {
-            std::thread::sleep(ANSWER_TIME);
-            return tracing::warn!(
-                "compaction is running out of room, and will go on in smaller steps"
-            );
         }
         rechecks.start_if_due(store);
         match store.try_writing() {

@@ -1,6 +1,8 @@
 //! RocksDB: its tuning, the WAL, compaction and the data directory.
 
 pub(crate) mod collected_places;
+mod compact_files;
+mod compaction_steps;
 pub(crate) mod data_directory;
 pub(crate) mod deferred_compaction;
 pub(crate) mod engine;

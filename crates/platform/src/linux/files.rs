@@ -1,6 +1,5 @@
 //! Files and directories.
 
-use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File, Metadata, OpenOptions, Permissions};
 use std::io;
 use std::os::fd::AsRawFd;
@@ -136,20 +135,4 @@ pub fn disk(path: &Path) -> io::Result<Disk> {
         bytes: (disk.f_blocks > 0).then(|| (bytes(disk.f_bavail), bytes(disk.f_blocks))),
         files: (disk.f_files > 0).then_some((disk.f_favail, disk.f_files)),
     })
-}
-
-/// The size of the files on the disk of `path` that this process has open, and that no directory lists.
-pub fn unnamed_bytes(path: &Path) -> u64 {
-    let disk = fs::metadata(path).map(|folder| folder.dev()).ok();
-    let open = fs::read_dir("/proc/self/fd")
-        .into_iter()
-        .flatten()
-        .flatten();
-    let mut unnamed = HashMap::new();
-    for file in open.flat_map(|entry| fs::metadata(entry.path())) {
-        if file.is_file() && file.nlink() == 0 && Some(file.dev()) == disk {
-            unnamed.insert(file.ino(), file.len());
-        }
-    }
-    unnamed.values().sum()
 }

@@ -122,8 +122,3 @@ pub fn disk(path: &Path) -> io::Result<Disk> {
         files: None,
     })
 }
-
-/// Such files cannot be found here. They still count against the room that is free.
-pub fn unnamed_bytes(_: &Path) -> u64 {
-    0
-}

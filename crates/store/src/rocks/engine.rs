@@ -26,7 +26,7 @@ use crate::rocks::data_directory::{Folder, LIMPING};
 use crate::rocks::errors::{at_opening, from_rocksdb};
 use crate::rocks::file_list::end_of_new_files;
 use crate::rocks::health::{
-    Health, bytes_in, check_room, check_room_to_flush, room_for, scratch_bytes,
+    Health, bytes_in, check_room, check_room_to_flush, room_for, table_bytes,
 };
 use crate::rocks::log_files::logs;
 use crate::rocks::loose_filter::{LooseChanges, LooseFilters};
@@ -35,7 +35,7 @@ use crate::rocks::packed::Shape;
 use crate::rocks::parking::Parking;
 use crate::rocks::table_file::{Gap, TableFile};
 use crate::rocks::tuning::{
-    LEVEL_0_FILES_DUE, Metadata, Pace, Room, caches, engine_options, table_options,
+    Metadata, Pace, Room, caches, engine_options, file_bytes_for, table_options,
 };
 use crate::rocks::wal_padding::{END_OF_WRITE, WalPadding};
 use crate::rocks::watermark::{Level, Watermark, last_copy};
@@ -55,8 +55,6 @@ const THROTTLE_MAX: Duration = Duration::from_secs(30);
 const MEDIUM_THROTTLE_MAX: Duration = Duration::from_millis(200);
 /// If no compaction has run for this long although files are piling up, none can.
 const IDLE_COMPACTION_MAX: Duration = Duration::from_millis(100);
-/// After a compaction has found the disk full, RocksDB looks at it every five seconds, and tries again within one more.
-const RETRY_WAIT: Duration = Duration::from_millis(6500);
 /// How long a write that is on disk waits for room for its watermark, before it is answered as one that may or may not be there.
 const WATERMARK_PATIENCE: Duration = Duration::from_secs(10);
 /// The disk's room is looked at once in this many writes to the log.
@@ -74,6 +72,8 @@ pub(crate) struct Database {
     /// How many writes its WAL has ever had.
     logged_writes: u64,
     room: Room,
+    compacts: bool,
+    is_cramped: bool,
     cache_bytes: usize,
 }
 
@@ -81,14 +81,6 @@ pub(crate) struct Database {
 struct FileOptions {
     partitioned: rocksdb::Options,
     resident: rocksdb::Options,
-}
-
-/// See [`Engine::wait_for_retry`].
-#[derive(Default)]
-struct Retry {
-    /// How many compactions had failed when level 0 was last seen in good order.
-    past_failures: Option<u64>,
-    deadline: Option<Instant>,
 }
 
 pub(crate) struct Engine {
@@ -124,8 +116,10 @@ pub(crate) struct Engine {
     wal_padding: Mutex<WalPadding>,
     /// How many writes the log has ever had. It changes only while `wal_padding` is locked.
     logged_writes: AtomicU64,
-    /// Whether the disk was tight at the start (see `Room::fit`).
-    pub(super) is_levelled: bool,
+    /// See [`Options::compacts`].
+    compacts: bool,
+    /// See [`Room::is_cramped`]. It changes only while `pace` is locked.
+    is_cramped: AtomicBool,
     /// The size of the database at the last look, without the files that were about to go.
     pub(crate) lasting_bytes: AtomicU64,
     /// How large compaction has been told to make its files.
@@ -134,9 +128,12 @@ pub(crate) struct Engine {
     files_put_off: AtomicU64,
     /// The most that it has waited for, until it has caught up with those.
     files_tolerated: AtomicU64,
-    /// Whether the pace may have turned compaction off.
-    may_be_held: AtomicBool,
-    retry: Mutex<Retry>,
+    /// It is locked before `findings`.
+    pace: Mutex<Pace>,
+    /// Whether RocksDB has refused the last change of its options.
+    is_pace_overdue: AtomicBool,
+    /// Held throughout a step of `compaction_steps.rs`.
+    pub(super) compaction_step: Mutex<()>,
     /// Held while everything is compacted (`full_compaction.rs`).
     pub(super) full_compaction: Mutex<()>,
     /// Last, so that the folder stays locked until RocksDB has closed.
@@ -150,9 +147,10 @@ impl Engine {
         crate::rocks::log_files::check(&path)?;
         crate::rocks::file_list::drop_failed_ingestion(&path)?;
         let room = room_for(&path);
-        room.fit(&mut options);
+        options.set_target_file_size_base(file_bytes_for(room.used));
+        let is_cramped = room.is_cramped(table_bytes(&path), false);
         let is_off = folder.has(LIMPING) || folder.is_twin() || !settings.compacts;
-        options.set_disable_auto_compactions(is_off);
+        options.set_disable_auto_compactions(is_off || is_cramped);
         // This mode drops whatever follows a bad record in the log, and we have just seen that nothing does.
         options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
         // Naming the one column family gives us the handle that batched reads need.
@@ -215,6 +213,8 @@ impl Engine {
             layers,
             logged_writes,
             room,
+            compacts: settings.compacts,
+            is_cramped,
             cache_bytes: settings.cache_bytes,
         })
     }
@@ -237,6 +237,8 @@ impl Engine {
             layers,
             logged_writes,
             room,
+            compacts,
+            is_cramped,
             cache_bytes,
         } = database;
         let (health, watermark) = (Health::default(), Mutex::new(Watermark::new(folder.rows())));
@@ -273,13 +275,15 @@ impl Engine {
             unconfirmed: OnceLock::new(),
             wal_padding,
             logged_writes: AtomicU64::new(logged_writes),
-            is_levelled: room.is_tight(),
+            compacts,
+            is_cramped: AtomicBool::new(is_cramped),
             lasting_bytes: AtomicU64::new(room.used),
-            file_bytes: AtomicU64::new(room.file_bytes()),
+            file_bytes: AtomicU64::new(file_bytes_for(room.used)),
             files_put_off,
             files_tolerated: AtomicU64::new(0),
-            may_be_held: AtomicBool::new(false),
-            retry: Mutex::default(),
+            pace: Mutex::default(),
+            is_pace_overdue: AtomicBool::new(false),
+            compaction_step: Mutex::default(),
             full_compaction: Mutex::default(),
             folder,
         }
@@ -324,11 +328,10 @@ impl Engine {
         if *findings != findings_before {
             return Ok(false);
         }
-        self.db
-            .set_options(&[("disable_auto_compactions", "false")])
-            .map_err(from_rocksdb)?;
         self.folder.unmark(LIMPING)?;
         self.health.forget_damage();
+        drop(findings);
+        self.apply_pace(*self.pace.lock());
         Ok(true)
     }
 
@@ -486,8 +489,9 @@ impl Engine {
         let paths = files.iter().map(|file| file.path.to_path_buf()).collect();
         // A compaction may begin at once, and keeps the size of file that it began with.
         let mut room = room_for(self.db.path());
-        room.used += bytes_in(files.iter().map(|file| file.path.to_path_buf()));
-        self.fit_files_to(room);
+        let added = bytes_in(files.iter().map(|file| file.path.to_path_buf()));
+        room.used += added;
+        self.fit_compaction_to(room, added);
         // Every flush and ingestion has ended by now, and has synced the list as far as its own edit.
         self.watermark
             .lock()
@@ -554,13 +558,10 @@ impl Engine {
         (changes > Some(0)).then(|| self.db.latest_sequence_number())
     }
 
-    /// Says so if the disk has become too small, and takes notice if tiers have ceased to fit on it.
+    /// Says so if the disk has become too small, and has compaction make do with it.
     /// It also lets go of the files that idle readers keep.
     pub(crate) fn look_at_room(&self) {
         self.parking.close_all();
-        if self.may_be_held.load(Ordering::Relaxed) && !self.is_compaction_deferred() {
-            self.set_pace(Pace::Usual);
-        }
         let room = room_for(self.db.path());
         if self.health.note_room(room) {
             tracing::warn!(
@@ -570,75 +571,74 @@ impl Engine {
                 "the disk is short of room, so compaction may be slow or stop, and a new copy may not fit if one is ever needed"
             );
         }
-        let lasting = self.lasting_room(room);
-        self.lasting_bytes.store(lasting.used, Ordering::Relaxed);
-        if self.is_levelled || self.health.is_damaged() {
+        // This leaves out the output of a running compaction, which goes on to replace its inputs.
+        let segments: u64 = self.layers().segments().map(|it| it.listing.bytes).sum();
+        let lasting = self.table_bytes() + segments + bytes_in(logs(self.db.path()));
+        (self.lasting_bytes).store(room.used.min(lasting), Ordering::Relaxed);
+        self.fit_compaction_to(room, 0);
+    }
+
+    fn table_bytes(&self) -> u64 {
+        self.number("rocksdb.live-sst-files-size")
+    }
+
+    /// Has compaction make larger files, if the database has grown into them, and go in steps while the disk is cramped.
+    /// So many bytes of tables are about to be `added`.
+    fn fit_compaction_to(&self, room: Room, added: u64) {
+        if self.read_only.is_some() {
             return;
         }
-        self.fit_files_to(room);
-        // Once a compaction has filled the disk, RocksDB waits for enough room to try that very one again.
-        let is_stuck = || {
-            let failures = self.db.property_int_value("rocksdb.background-errors");
-            failures.ok().flatten() > Some(0) && check_room_to_flush(self.db.path()).is_ok()
-        };
-        if lasting.calls_for_levels() || (room.is_tight() && is_stuck()) {
-            self.health.note_outgrown_disk();
-        }
-    }
-
-    /// What `room` comes to without the files that are about to go: the output of a running compaction, which goes on to
-    /// replace its inputs, and the scratch files. A restart would cut short the very work that has made the disk look tight.
-    fn lasting_room(&self, room: Room) -> Room {
-        let tables = self.db.property_int_value("rocksdb.live-sst-files-size");
-        let Some(tables) = tables.ok().flatten().filter(|_| room.is_tight()) else {
-            return room;
-        };
-        let scratch = scratch_bytes(&self.scratch());
-        // Some may have gone before they were counted.
-        let disk = room.total().max(room_for(self.db.path()).total());
-        let segments: u64 = self.layers().segments().map(|it| it.listing.bytes).sum();
-        let lasting = tables + segments + bytes_in(logs(self.db.path()));
-        let used = room.used.min(lasting);
-        Room {
-            used,
-            free: disk.saturating_add(scratch) - used,
-        }
-    }
-
-    /// Has compaction make larger files, if the database has grown into them.
-    fn fit_files_to(&self, room: Room) {
-        let bytes = room.file_bytes();
-        if !self.is_levelled && self.file_bytes.fetch_max(bytes, Ordering::Relaxed) < bytes {
+        let bytes = file_bytes_for(room.used);
+        if self.file_bytes.fetch_max(bytes, Ordering::Relaxed) < bytes {
             // This fails only on a bad disk.
             _ = self
                 .db
                 .set_options(&[("target_file_size_base", &bytes.to_string())]);
         }
+        // Whoever has the lock is waiting for the disk, and a commit should not. There will be another look.
+        let Some(pace) = self.pace.try_lock() else {
+            return;
+        };
+        let is_cramped = room.is_cramped(self.table_bytes() + added, self.is_cramped());
+        let is_news = self.is_cramped.swap(is_cramped, Ordering::Relaxed) != is_cramped;
+        if is_news || self.is_pace_overdue.load(Ordering::Relaxed) {
+            self.apply_pace(*pace);
+        }
+    }
+
+    /// Whether compaction goes in steps (`compaction_steps.rs`).
+    pub(crate) fn is_cramped(&self) -> bool {
+        self.is_cramped.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn may_compact(&self) -> bool {
+        self.compacts && !self.health.is_damaged() && !self.folder.is_twin()
     }
 
     pub(crate) fn set_pace(&self, pace: Pace) {
-        // A tight disk has no room for files to pile up.
-        let pace = if self.is_levelled { Pace::Usual } else { pace };
+        let mut current = self.pace.lock();
+        *current = pace;
         self.files_put_off
             .store(pace.files_put_off(), Ordering::Relaxed);
         self.files_tolerated
             .fetch_max(pace.files_put_off(), Ordering::Relaxed);
+        self.apply_pace(pace);
+    }
+
+    /// The caller has locked the pace.
+    fn apply_pace(&self, pace: Pace) {
         let options = pace.options();
         let mut options = Vec::from_iter(options.iter().map(|(name, value)| (*name, &value[..])));
         // Damage keeps compaction off too, and none may be found between the look and the call.
         let _findings = self.findings.lock();
-        let is_held = matches!(pace, Pace::Held { .. });
-        if self.may_be_held.fetch_or(is_held, Ordering::Relaxed) || is_held {
-            let is_off = is_held || self.health.is_damaged() || self.folder.is_twin();
-            options.push((
-                "disable_auto_compactions",
-                if is_off { "true" } else { "false" },
-            ));
-        }
+        let is_off = matches!(pace, Pace::Held { .. }) || self.is_cramped() || !self.may_compact();
+        options.push((
+            "disable_auto_compactions",
+            if is_off { "true" } else { "false" },
+        ));
         // This fails only on a bad disk, where compaction cannot run anyway. A later look at the room tries again.
-        if self.db.set_options(&options).is_ok() {
-            self.may_be_held.store(is_held, Ordering::Relaxed);
-        }
+        let has_failed = self.db.set_options(&options).is_err();
+        self.is_pace_overdue.store(has_failed, Ordering::Relaxed);
     }
 
     /// Whether files are piling up, or being compacted. Reads are slower until that is over.
@@ -647,10 +647,19 @@ impl Engine {
     }
 
     pub(crate) fn is_compaction_deferred(&self) -> bool {
-        self.files_put_off.load(Ordering::Relaxed) > 0
+        self.files_put_off() > 0
+    }
+
+    pub(super) fn files_put_off(&self) -> u64 {
+        self.files_put_off.load(Ordering::Relaxed)
     }
 
     pub(crate) fn is_compacting(&self) -> bool {
+        self.is_merging_tiers() || self.compaction_step.is_locked()
+    }
+
+    /// Whether a compaction of RocksDB's own choice is running.
+    pub(super) fn is_merging_tiers(&self) -> bool {
         self.number("rocksdb.num-running-compactions") > 0
     }
 
@@ -673,10 +682,7 @@ impl Engine {
     }
 
     /// Holds a publish back while compaction is behind. RocksDB's own stalls are off, since they stop small commits too.
-    pub(crate) fn throttle(&self, size: Size) -> Result<()> {
-        if self.is_levelled {
-            self.wait_for_retry()?;
-        }
+    pub(crate) fn throttle(&self, size: Size) {
         let start = Instant::now();
         let mut files_max = self.level_0_files_max();
         let (mut longest, mut compacting_at) = (THROTTLE_MAX, start);
@@ -684,6 +690,7 @@ impl Engine {
             files_max += MEDIUM_EXTRA_FILES;
             longest = MEDIUM_THROTTLE_MAX;
         }
+        self.help_compaction(longest);
         while self.level_0_files() > files_max {
             if self.is_compacting() {
                 compacting_at = Instant::now();
@@ -695,39 +702,6 @@ impl Engine {
             }
             std::thread::sleep(Duration::from_millis(20));
         }
-        Ok(())
-    }
-
-    /// Leaves the disk's room to compaction for a while, if that has failed and not caught up since.
-    ///
-    /// A disk can be full for just a moment, as when a query keeps replaced files. RocksDB then runs no compaction that does not fit
-    /// twice over, until it next looks at the disk. Commits would meanwhile make the next compaction larger and take its room, for good.
-    fn wait_for_retry(&self) -> Result<()> {
-        let has_caught_up = || -> Result<bool> {
-            let files = self
-                .db
-                .property_int_value("rocksdb.num-files-at-level0")
-                .map_err(from_rocksdb)?;
-            Ok(files < Some(LEVEL_0_FILES_DUE))
-        };
-        let failures = self
-            .db
-            .property_int_value("rocksdb.background-errors")
-            .map_err(from_rocksdb)?;
-        let mut retry = self.retry.lock();
-        if has_caught_up()? {
-            (retry.past_failures, retry.deadline) = (failures, None);
-        }
-        if failures <= retry.past_failures.max(Some(0)) {
-            return Ok(());
-        }
-        // The deadline stays until compaction has caught up, so a disk that really is too small makes commits wait only once.
-        let deadline = *retry.deadline.get_or_insert(Instant::now() + RETRY_WAIT);
-        drop(retry);
-        while Instant::now() < deadline && !has_caught_up()? && !self.health.is_damaged() {
-            std::thread::sleep(Duration::from_millis(20));
-        }
-        Ok(())
     }
 
     /// Whether more files would be far from making [`Self::throttle`] wait, with no burst of merges on.

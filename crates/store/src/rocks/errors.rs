@@ -25,14 +25,14 @@ const EARLY_STEPS: [&str; 10] = [
 ];
 
 pub(crate) fn from_rocksdb(error: rocksdb::Error) -> Error {
-    match error.kind() {
-        rocksdb::ErrorKind::Corruption => Error::Damaged(error.into_string()),
-        _ => from_text(error.into_string()),
-    }
+    from_text(error.into_string())
 }
 
 /// It looks only at the two ends of `text`, since a path in between can say anything.
-fn from_text(text: String) -> Error {
+pub(super) fn from_text(text: String) -> Error {
+    if text.split(':').next() == Some("Corruption") {
+        return Error::Damaged(text);
+    }
     let Some(cause) = text.strip_prefix("IO error: ") else {
         return Error::Io(text);
     };

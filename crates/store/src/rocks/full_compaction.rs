@@ -14,17 +14,17 @@ use crate::rocks::health::RESERVED_BYTES;
 const DELETION_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Engine {
-    /// Levels go a few files at a time, but tiers all at once. A compaction that fills the disk would stop all writes.
+    /// A compaction that fills the disk would stop all writes.
     pub(crate) fn check_room_to_compact_all(&self) -> Result<()> {
         let tables = self.db.live_files().map_err(from_rocksdb)?;
         let bytes: u64 = tables.iter().map(|table| table.size as u64).sum();
-        let needed = if self.is_levelled { bytes / 4 } else { bytes };
-        check_free(self.db.path(), needed + needed / 8 + RESERVED_BYTES)
+        check_free(self.db.path(), bytes + bytes / 8 + RESERVED_BYTES)
     }
 
     /// What the log has is left out, so flush first. A value stays if a snapshot can still see it.
     pub(crate) fn compact_all(&self) -> Result<()> {
         let _running = self.full_compaction.lock();
+        let _no_step = self.compaction_step.lock();
         let old_tables = self.db.live_files().map_err(from_rocksdb)?;
         self.check_room_to_compact_all()?;
         let mut options = CompactOptions::default();

@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use siding_disk::{Error, Result, check_free, free_bytes};
-use siding_platform::files::unnamed_bytes;
 use siding_platform::machine::file_size_limit;
 
 use crate::rocks::log_files::logs;
@@ -28,7 +27,6 @@ pub(crate) struct State {
     is_damaged: bool,
     pub(crate) has_write_failed: bool,
     is_short_of_room: bool,
-    pub(crate) has_outgrown_disk: bool,
     pub(crate) listener: Option<Listener>,
 }
 
@@ -43,10 +41,6 @@ impl Health {
 
     pub(crate) fn note_failed_write(&self) {
         self.note(|state| &mut state.has_write_failed);
-    }
-
-    pub(crate) fn note_outgrown_disk(&self) {
-        self.note(|state| &mut state.has_outgrown_disk);
     }
 
     /// Tells whether the disk is short of room, and was not before.
@@ -105,10 +99,11 @@ pub(crate) fn room_for(rows: &Path) -> Room {
     }
 }
 
-/// The size of the files in `scratch`, and of those on its disk that this process has open and that have no name.
-pub(crate) fn scratch_bytes(scratch: &Path) -> u64 {
-    let files = fs::read_dir(scratch).into_iter().flatten().flatten();
-    bytes_in(files.map(|file| file.path())) + unnamed_bytes(scratch)
+/// The size of RocksDB's files in `rows`, before it is opened.
+pub(crate) fn table_bytes(rows: &Path) -> u64 {
+    let files = fs::read_dir(rows).into_iter().flatten().flatten();
+    let is_table = |path: &PathBuf| path.extension().is_some_and(|it| it == "sst");
+    bytes_in(files.map(|file| file.path()).filter(is_table))
 }
 
 pub(crate) fn bytes_in(files: impl IntoIterator<Item = PathBuf>) -> u64 {

@@ -28,7 +28,7 @@ pub enum Writing {
 }
 
 impl Store {
-    /// Calls `listener` when damage is first found, when a write fails and when compaction runs out of room. It should only wake someone.
+    /// Calls `listener` when damage is first found and when a write fails. It should only wake someone.
     pub fn on_trouble(&self, listener: impl Fn() + Send + 'static) {
         self.shared.engine.health.0.lock().listener = Some(Box::new(listener));
     }
@@ -48,11 +48,6 @@ impl Store {
     /// Whether the store was opened on a disk that was full or failing. It then takes no write until it is opened again.
     pub fn is_read_only(&self) -> bool {
         self.shared.engine.read_only.is_some()
-    }
-
-    /// Whether compaction is running out of room, and would go on, in a way that needs less, if the store were opened again.
-    pub fn has_outgrown_disk(&self) -> bool {
-        self.shared.engine.health.0.lock().has_outgrown_disk
     }
 
     /// Finds out whether writes work again. It does nothing unless one has failed.

@@ -41,7 +41,13 @@ impl Store {
         if engine.health.is_damaged() {
             return Ok(Packed::Nothing);
         }
-        if self.rewrite_if_disk_is_tight()? {
+        // RocksDB's own compaction may have ended since the last look, and given back the room that it took.
+        if engine.is_cramped() {
+            engine.look_at_room();
+        }
+        // Either may find no room until the other has made some.
+        let compacted = engine.compact_a_step();
+        if self.rewrite_if_disk_is_tight()? || compacted.unwrap_or(false) {
             return Ok(Packed::Step);
         }
         let is_merging = self.is_merging_backlogs();
@@ -64,7 +70,7 @@ impl Store {
             return Ok(Packed::Step);
         }
         let pass = engine.passes.lock().due(&engine.layers(), false);
-        if table.is_some() || pass.is_some() {
+        if table.is_some() || pass.is_some() || (engine.is_cramped() && engine.is_compacting()) {
             return Ok(Packed::PutOff);
         }
         Ok(Packed::Nothing)
