@@ -118,7 +118,6 @@ def tablet_with_a_photograph(f):
     return tablet
 
 
-@expected_failure
 @case("promise", "YARD-6")
 def no_large_value_can_be_written_if_blobs_links_to_another_disk(f):
     tablet = tablet_with_a_photograph(f)

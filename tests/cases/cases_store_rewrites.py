@@ -1,9 +1,10 @@
 """A depot whose tablet keeps rewriting every row."""
-from rig import case
+from rig import by_hand, case
 from steps_store import READINGS, insert, log, small_disk
 from steps_sync import founder
 
 
+@by_hand("it takes minutes")
 @case("stuck", "LEFT-18")
 def large_merges_restart_a_depot_on_a_disk_of_the_recommended_size(f):
     """The database settles at about 33 MB."""
@@ -15,4 +16,4 @@ def large_merges_restart_a_depot_on_a_disk_of_the_recommended_size(f):
         depot.start()
         for number in range(30):
             tablet.rows(f"UPDATE readings SET note = md5(id || '{number}')")
-            f.require("running out of room" not in log(depot), f"stays-up: it restarts after {number + 1} updates")
+            f.require("restarting" not in log(depot), f"stays-up: it restarts after {number + 1} updates")

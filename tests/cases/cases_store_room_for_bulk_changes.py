@@ -102,14 +102,12 @@ def leaving(tablet):
     tablet.cut()
 
 
-@expected_failure
 @case("stuck", "BRINK-5")
 def tablets_that_lose_their_signal_leave_a_depot_its_disk(f):
     """One after another, tablets that are in sync go out of reach, while other regions are updated."""
     updates_of_other_regions(f, leaving, 14)
 
 
-@expected_failure
 @case("stuck", "BRINK-5")
 def slow_downloads_leave_a_depot_its_disk(f):
     """One after another, tablets begin to fetch a tenth of the depot's rows over slow links, while other regions are updated."""

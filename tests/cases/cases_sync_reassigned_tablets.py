@@ -133,7 +133,6 @@ def narrowed_to_make_room(f, is_narrowed_first):
         comes_to(f, "gives it up", tablet, "SELECT region, count(*) FROM photos GROUP BY 1", [("1", "1")], 65)
 
 
-@expected_failure
 @case("stuck", "CREW-8")
 def full_tablet_gives_up_a_scope_that_is_taken_from_it(f):
     narrowed_to_make_room(f, False)

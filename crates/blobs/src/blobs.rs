@@ -436,7 +436,12 @@ impl Blobs {
                 fs::create_dir_all(&directory)?;
                 directories.insert(directory);
             }
-            fs::rename(path, self.path(id, Form::Whole))?;
+            match fs::rename(path, self.path(id, Form::Whole)) {
+                Err(error) if error.kind() == ErrorKind::CrossesDevices => {
+                    self.copy_in(id, path)?;
+                }
+                renamed => renamed?,
+            }
         }
         self.sync_directories(directories)?;
         for (id, _) in &files {

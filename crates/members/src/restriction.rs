@@ -116,6 +116,11 @@ fn revoking_cell(version: Version) -> Cell {
 }
 
 impl ScopeLimit {
+    /// Whom it is about.
+    pub fn node(&self) -> NodeId {
+        self.0.node
+    }
+
     /// The scopes that are left to `bearer`, if this is about its enrolment.
     pub fn leaves(&self, bearer: &Credential) -> Option<ScopeSet> {
         let claim = &bearer.certificate().claim;

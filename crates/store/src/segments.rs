@@ -30,6 +30,7 @@ pub(crate) mod list;
 mod page_cache;
 pub(crate) mod probe;
 pub(crate) mod reader;
+pub(crate) mod replaced;
 pub(crate) mod rewrite;
 mod row_filter;
 pub(crate) mod salvage;

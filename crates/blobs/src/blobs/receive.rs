@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom, Write};
+use std::path::Path;
 
 use siding_crdt::BlobId;
 use siding_disk::{Error, Result, check_scratch_room};
@@ -78,5 +79,16 @@ impl Blobs {
         drop(partial);
         self.install(vec![(*id, &path)])?;
         Ok(end)
+    }
+
+    /// Gives a whole file on another disk its final name. What a crash leaves of the copy is like any unfinished blob.
+    pub(super) fn copy_in(&self, id: &BlobId, source: &Path) -> Result<()> {
+        let _lock = self.receive_locks[usize::from(id.hash[0]) % RECEIVE_LOCKS].lock();
+        check_scratch_room(&self.root, 0, fs::metadata(source)?.len() as usize)?;
+        let path = self.path(id, Form::Partial);
+        let copied = fs::copy(source, &path)
+            .and_then(|_| File::options().write(true).open(&path)?.sync_all())
+            .and_then(|()| fs::rename(&path, self.path(id, Form::Whole)));
+        Ok(copied.inspect_err(|_| _ = fs::remove_file(&path))?)
     }
 }

@@ -35,7 +35,9 @@ pub(crate) struct Authority {
     dialled: Mutex<Vec<NodeId>>,
     /// The scopes that this node is to hold, according to a batch that is held back.
     foreseen: Mutex<Option<ScopeSet>>,
-    /// The rights of peers according to such a batch, where those are more than now.
+    /// The regions that hearsay leaves to this node, once the batch that says so has proved too large for its disk.
+    regions_left: Mutex<Option<ScopeSet>>,
+    /// The rights of peers according to a held batch, where those are more than now.
     foreseen_grants: Mutex<HashMap<NodeId, Rights>>,
     depot_news: Mutex<Arc<DepotNews>>,
     pub leaving: Leaving,
@@ -64,6 +66,7 @@ impl Authority {
             mending: Mutex::default(),
             dialled: Mutex::default(),
             foreseen: Mutex::default(),
+            regions_left: Mutex::default(),
             foreseen_grants: Mutex::default(),
             depot_news: Mutex::default(),
             leaving: Leaving::default(),
@@ -227,6 +230,15 @@ impl Authority {
         *self.hearsay.lock() = kept.into();
     }
 
+    /// Has this node give up all but these `regions`. Tells whether that is news.
+    pub fn set_regions_left(&self, regions: Option<ScopeSet>) -> bool {
+        let is_news = std::mem::replace(&mut *self.regions_left.lock(), regions.clone()) != regions;
+        if is_news {
+            self.forget(self.store.node());
+        }
+        is_news
+    }
+
     /// Whether a held batch or hearsay revokes the invite which `peer` has shown.
     pub fn is_foreseen_revoked(&self, peer: NodeId) -> bool {
         let (news, hearsay) = (self.depot_news(), self.hearsay());
@@ -311,13 +323,16 @@ impl Authority {
     }
 
     fn narrowed(&self, own: Member) -> Member {
-        let holdings = self
+        let mut holdings = self
             .foreseen
             .lock()
             .iter()
             .fold(own.holdings.clone(), |held, foreseen| {
                 held.intersection(foreseen)
             });
+        if let Some(regions) = &*self.regions_left.lock() {
+            holdings = holdings.in_regions_of(regions);
+        }
         Member { holdings, ..own }
     }
 }

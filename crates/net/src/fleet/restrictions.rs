@@ -148,6 +148,7 @@ impl Node {
             }
         }
         let kept = self.authority.hearsay();
+        self.review_own_scopes(&kept)?;
         if kept.is_empty() {
             return Ok(());
         }
@@ -177,6 +178,37 @@ impl Node {
                 hearsay.awaited_since = Instant::now();
             }
         });
+        Ok(())
+    }
+
+    /// A tablet's change of scopes comes in a batch, which may not fit until the lost scopes are gone. Peers leave those out
+    /// from now on, so it asks for that batch once more. If that fails too, it gives them up on the word of the hearsay.
+    fn review_own_scopes(&self, kept: &[Hearsay]) -> Result<()> {
+        let mut heard = None;
+        for Hearsay { restriction, .. } in kept {
+            if let Restriction::Scopes(limit) = restriction
+                && limit.node() == self.id
+                && !self.is_depot(self.id)
+                && !self.membership.roster().knows(restriction)?
+            {
+                heard = heard.or(limit.leaves(&self.membership.credential()?));
+            }
+        }
+        let mut own_limit = self.standing.own_limit.lock();
+        *own_limit = match (heard, own_limit.take()) {
+            (None, _) => None,
+            (Some(regions), Some((earlier, gives_way))) if regions == earlier => {
+                Some((regions, gives_way || self.replica.has_found_disk_full()))
+            }
+            (Some(regions), _) => {
+                self.replica.ask_for_batches_again();
+                Some((regions, false))
+            }
+        };
+        let left = own_limit.clone().filter(|(_, gives_way)| *gives_way);
+        if (self.authority).set_regions_left(left.map(|(regions, _)| regions)) {
+            self.wakers.wake_all();
+        }
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 use siding_members::Refusal;
-use siding_store::NodeId;
+use siding_store::{NodeId, ScopeSet};
 
 use crate::error::Trouble;
 use crate::greeting::Rejection;
@@ -14,6 +14,8 @@ use crate::node::Node;
 pub(crate) struct Standing {
     /// Held while the expulsions or the restrictions are changed and saved.
     pub saving: Mutex<()>,
+    /// The regions that hearsay leaves to this node, and whether it has given up the others.
+    pub own_limit: Mutex<Option<(ScopeSet, bool)>>,
     /// The nodes whose shared name has been logged in this run.
     logged_namesakes: Mutex<BTreeSet<NodeId>>,
 }

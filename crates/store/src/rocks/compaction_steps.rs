@@ -23,6 +23,8 @@ const DELETED_BYTES: u64 = 32;
 /// No step rewrites more than this many times what it moves down.
 const FANOUT_MAX: u64 = 64;
 const PIECE_BYTES_MIN: u64 = 16 << 10;
+/// A change begins no more steps once it has spent this long on them.
+const HELP_MAX: Duration = Duration::from_secs(5);
 
 /// One compaction.
 #[derive(Debug, PartialEq, Eq)]
@@ -76,7 +78,8 @@ impl<'a> Tiers<'a> {
         Self {
             level_0,
             levels: others.chunk_by(|a, b| a.level == b.level).collect(),
-            file_bytes: file_bytes_for(bytes(files)),
+            // Smaller files make smaller steps, but each stays open.
+            file_bytes: file_bytes_for(bytes(files)).min((free / 16).max(bytes(files) / 128)),
             free,
         }
     }
@@ -172,12 +175,12 @@ impl Engine {
         self.take_step(LEVEL_0_FILES_DUE + self.files_put_off(), 4, Duration::ZERO)
     }
 
-    /// For a change that is about to add files. It does the compacting itself, for about as long as its `patience` lasts,
-    /// once the upper tiers weigh half of what is free. Any later there would be no room to.
-    pub(super) fn help_compaction(&self, patience: Duration) {
+    /// For a change that is about to add files. It does the compacting itself once the upper tiers weigh half of what is free.
+    /// Any later there would be no room to.
+    pub(super) fn help_compaction(&self) {
         let began = Instant::now();
         // A bad disk is left for the change itself to find.
-        while let Some(left) = patience.checked_sub(began.elapsed())
+        while let Some(left) = HELP_MAX.checked_sub(began.elapsed())
             && self.take_step(u64::MAX, 2, left).unwrap_or(false)
         {}
     }

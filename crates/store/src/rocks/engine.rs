@@ -43,6 +43,7 @@ use crate::segments;
 use crate::segments::failed::FailedFiles;
 use crate::segments::file::{Moment, REWRITTEN, SegmentFolder};
 use crate::segments::list::{Layers, Segment, Swap};
+use crate::segments::replaced::ReplacedSegments;
 use crate::segments::rewrite::Passes;
 use crate::size::Size;
 
@@ -94,6 +95,7 @@ pub(crate) struct Engine {
     /// As the database lists them now. They change only under the commit lock.
     layers: Mutex<Arc<Layers>>,
     failed_files: FailedFiles,
+    pub(crate) replaced_segments: ReplacedSegments,
     /// When the last layer came that was no fold.
     pub(crate) last_layer_at: Mutex<Option<Instant>>,
     /// Locked throughout a step of a rewrite, and before the commit lock.
@@ -260,6 +262,7 @@ impl Engine {
             segment_folder,
             layers: Mutex::new(Arc::new(layers)),
             failed_files: FailedFiles::default(),
+            replaced_segments: ReplacedSegments::default(),
             last_layer_at: Mutex::default(),
             passes: Mutex::default(),
             parking: Parking::default(),
@@ -683,6 +686,7 @@ impl Engine {
 
     /// Holds a publish back while compaction is behind. RocksDB's own stalls are off, since they stop small commits too.
     pub(crate) fn throttle(&self, size: Size) {
+        self.help_compaction();
         let start = Instant::now();
         let mut files_max = self.level_0_files_max();
         let (mut longest, mut compacting_at) = (THROTTLE_MAX, start);
@@ -690,7 +694,6 @@ impl Engine {
             files_max += MEDIUM_EXTRA_FILES;
             longest = MEDIUM_THROTTLE_MAX;
         }
-        self.help_compaction(longest);
         while self.level_0_files() > files_max {
             if self.is_compacting() {
                 compacting_at = Instant::now();

@@ -95,6 +95,11 @@ impl Store {
         room_for(&self.shared.engine.folder.rows()).used
     }
 
+    /// The size of the segments that were replaced after the snapshot numbered `sequence`, and that some snapshot still keeps.
+    pub fn bytes_kept_since(&self, sequence: u64) -> u64 {
+        self.shared.engine.replaced_segments.bytes_since(sequence)
+    }
+
     /// Reads every key and every segment, which checks the checksum of every block that a query could need.
     ///
     /// A cursor keeps every file on disk that the database had when it was made. One cursor for all keys would keep the whole

@@ -161,6 +161,7 @@ impl Store {
 
         let lock = shared.commit_lock.lock();
         engine.swap_segments(&swap, || engine.write(writes))?;
+        (engine.replaced_segments).add(&swap.removed, self.snapshot().sequence());
         self.renew_snapshot(&lock);
         drop(lock);
         shared.announce();

@@ -69,13 +69,24 @@ impl Replica {
         if !is_under_way {
             gives_way.store(false, Ordering::Relaxed);
             self.shortages.set_aside();
-        } else if !had_given_way {
+        } else if !had_given_way && self.shortages.has_fresh_lack_of_room() {
+            gives_way.store(true, Ordering::Relaxed);
+            self.ask_for_batches_again();
+        } else if self.shortages.forget_set_aside() {
             // What did not fit before the reassignment says nothing of the new scopes, so those get their try.
-            gives_way.store(self.shortages.has_fresh_failure(), Ordering::Relaxed);
-            // A node that waits for room hands nothing over.
-            self.shortages.forget();
             (self.wake)();
         }
+    }
+
+    /// Lets every peer whose batch has not fitted send again at once.
+    pub fn ask_for_batches_again(&self) {
+        self.shortages.forget();
+        (self.wake)();
+    }
+
+    /// Whether some peer's batch has found the disk full since then, and none of its later ones has fitted.
+    pub fn has_found_disk_full(&self) -> bool {
+        self.shortages.was_any_full()
     }
 
     /// Those of the scopes `to_hide` that are periods of a tablet's own regions, while it holds a batch back.

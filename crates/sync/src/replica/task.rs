@@ -217,6 +217,7 @@ fn drop_scopes(replica: &Replica, scopes: &ScopeDrop) -> Result<()> {
             lost_bytes: 0,
         };
         replica.wait_for_room(&[nothing], error);
+        replica.shortages.note_failed_drop(&scopes.peer);
     }
 
     let mut inbox = replica.inbox.lock();

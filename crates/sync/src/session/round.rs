@@ -553,7 +553,8 @@ impl Round {
                 permissions,
                 ..
             } = &self.setting;
-            if permissions.may_hand_over && has_room && self.setting.has_room {
+            let may_drop = || self.setting.has_room || replica.shortages.may_make_room_with(peer);
+            if permissions.may_hand_over && has_room && may_drop() {
                 self.hand_over = HandOver::plan(
                     &opening.compared,
                     &opening.peer_applies,
@@ -872,6 +873,14 @@ impl Round {
     /// Whether both sides send each change as it happens.
     pub(crate) fn is_live(&self) -> bool {
         self.setting.follows && self.sender.as_ref().is_none_or(Sender::is_live)
+    }
+
+    pub(crate) fn oldest_snapshot(&self) -> Option<u64> {
+        let compared = self.comparison.iter().map(|it| &it.set().shared.snapshot);
+        let delivered = self.hand_over.iter().map(|it| &it.delivered);
+        let sequences = compared.chain(delivered).map(Snapshot::sequence);
+        let sent = self.sender.as_ref().and_then(Sender::oldest_snapshot);
+        sequences.chain(sent).min()
     }
 
     /// Whether a new round would lose nothing that is on its way.

@@ -49,6 +49,8 @@ struct Shortage {
     room_at_retry: u64,
     /// Whether its last failure has been [set aside](Shortages::set_aside).
     is_set_aside: bool,
+    /// Whether that failure was for a full disk, and not for a failing one.
+    was_full: bool,
 }
 
 struct Wait {
@@ -57,12 +59,15 @@ struct Wait {
     pause: Duration,
     /// When a session first looked, and when one is to look next.
     looks: Option<(Instant, Instant)>,
+    /// Whether dropping the scopes that this peer has taken over has failed too.
+    has_stopped_drop: bool,
 }
 
 impl Shortage {
     /// Takes in that a batch failed after `staged_bytes`, and that `room` is left without it.
     fn note_failure(&mut self, error: siding_store::Error, staged_bytes: u64, room: u64) {
         self.is_set_aside = false;
+        self.was_full = matches!(error, siding_store::Error::DiskFull);
         if self.wait.is_some() {
             return;
         }
@@ -85,6 +90,7 @@ impl Shortage {
             too_little_room,
             pause: pause.min(LONGEST_PAUSE),
             looks: None,
+            has_stopped_drop: false,
         });
     }
 
@@ -131,6 +137,11 @@ impl Shortages {
         !self.0.lock().is_empty()
     }
 
+    /// The same, if that was for a full disk.
+    pub(crate) fn was_any_full(&self) -> bool {
+        self.0.lock().values().any(|it| it.was_full)
+    }
+
     /// Takes in that the failures so far say nothing of what the node is about to fetch.
     pub(crate) fn set_aside(&self) {
         for shortage in self.0.lock().values_mut() {
@@ -138,9 +149,29 @@ impl Shortages {
         }
     }
 
-    /// Whether a batch has failed since the last call of [`Self::set_aside`].
-    pub(crate) fn has_fresh_failure(&self) -> bool {
-        self.0.lock().values().any(|it| !it.is_set_aside)
+    /// Whether a batch has found the disk full since the last call of [`Self::set_aside`].
+    pub(crate) fn has_fresh_lack_of_room(&self) -> bool {
+        (self.0.lock().values()).any(|it| it.was_full && !it.is_set_aside)
+    }
+
+    /// Lets the peers whose failures have been set aside send again at once. Tells whether there were any.
+    pub(crate) fn forget_set_aside(&self) -> bool {
+        let mut shortages = self.0.lock();
+        shortages.extract_if(|_, it| it.is_set_aside).count() > 0
+    }
+
+    /// Has nothing handed over to `peer` until the wait for it is over.
+    pub(crate) fn note_failed_drop(&self, peer: &NodeId) {
+        if let Some(wait) = (self.0.lock().get_mut(peer)).and_then(|it| it.wait.as_mut()) {
+            wait.has_stopped_drop = true;
+        }
+    }
+
+    /// Whether this node waits for room for the batches of `peer`, and may get it by handing lost scopes over.
+    pub(crate) fn may_make_room_with(&self, peer: &NodeId) -> bool {
+        let shortages = self.0.lock();
+        let wait = shortages.get(peer).and_then(|it| it.wait.as_ref());
+        wait.is_some_and(|it| !it.has_stopped_drop)
     }
 
     /// Lets every peer send again at once.
