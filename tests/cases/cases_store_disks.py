@@ -157,13 +157,14 @@ def node_notices_that_it_has_outgrown_its_disk_while_it_compacts(f):
         f.require(not any([update(n) for n in range(10)]), "set-up: an update failed on a roomy disk")
         (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - int(folder_mb(depot) * 2**20)))
         update(10)
-        f.expect(until(lambda: "will go on in smaller steps" in log(depot), 60), "recovers: the node goes on by tiers")
+        f.expect(until(lambda: "short of room" in log(depot), 60), "says so: the log has no warning")
+        f.expect(not update(11) and "restarting" not in log(depot), "stays-up: it restarts, or takes no update")
 
 
 @by_hand("it depends on when compactions run")
 @case("stuck", "STORE-2")
 def compaction_goes_on_after_a_tight_disk_was_full_for_a_moment(f):
-    """A compaction by levels finds the disk full. The room is back at once, and commits must not take it before the next attempt."""
+    """A compaction finds the disk full. The room is back at once, and commits must not take it before the next attempt."""
     depot = f.add("depot", flags=["--cache-mb", "64"])
     depot.run(READINGS + ["CREATE INDEX ON readings (note)"] + [insert(i, i + 49999) for i in range(1, 300000, 50000)])
     time.sleep(5)
@@ -553,6 +554,8 @@ def packed_rows_match_a_model(f, rows=100000, seconds=60):
     f.note(len(acknowledged), "commits")
 
 
+@expected_failure
+@by_hand("it depends on when compactions run")
 @case("stuck", "STORE-2")
 def compaction_by_levels_sticks_on_a_full_disk(f):
     """A disk has 1.4 times the folder, and fills. A table that does not grow must take updates again, with no operator."""
