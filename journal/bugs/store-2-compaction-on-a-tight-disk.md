@@ -63,3 +63,5 @@ While a large commit waited 3.8 s for compaction's next attempt, commits of 1 an
 **The case broke down once more,** in a full run on a fresh machine at 83148f51. None of its checks had failed, so it had raised an exception, whose text was not kept. It then passed 90 of 90 runs here, up to ten at once on four busy cores.
 The likely cause is the case's own `folder_mb`, which asked for the size of each file while compaction was deleting some, only to word a note. It now counts again. The case's workload and checks are unchanged.
 A second model found the change as strict. Called as that note calls it, the old one raised 93 times in 8,700, and the new one never. That makes the cause likely, but does not prove it.
+
+**In 0.8.0** the levels and the restart gave way to [steps of our own](../compaction-in-steps.md), which ends ways 1 and 3. `compaction_by_levels_sticks_on_a_full_disk` still fails, since commits take the last room that a step needs.

@@ -5,7 +5,7 @@ import subprocess
 import time
 from contextlib import contextmanager
 
-from rig import Skip, answer, case, expected_failure, until
+from rig import Skip, answer, case, until
 from steps_photos import ATTACH, SCOPE, TABLE, retake, take
 from steps_store import READINGS, insert, log, spoil_rows
 
