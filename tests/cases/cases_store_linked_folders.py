@@ -5,7 +5,7 @@ import subprocess
 import time
 from contextlib import contextmanager
 
-from rig import Skip, answer, case, expected_failure, until
+from rig import Skip, answer, case, until
 from steps_photos import ATTACH, SCOPE, TABLE, retake, take
 from steps_store import READINGS, insert, log, spoil_rows
 
@@ -118,7 +118,6 @@ def tablet_with_a_photograph(f):
     return tablet
 
 
-@expected_failure
 @case("promise", "YARD-6")
 def no_large_value_can_be_written_if_blobs_links_to_another_disk(f):
     tablet = tablet_with_a_photograph(f)
