@@ -11,7 +11,7 @@
 
 pub(crate) mod escrow;
 pub(crate) mod keeper;
-mod passed_on;
+pub(crate) mod passed_on;
 pub(crate) mod second_hand;
 pub(crate) mod shelf;
 

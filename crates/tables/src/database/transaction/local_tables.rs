@@ -9,18 +9,42 @@ use siding_store::ScopeId;
 use siding_values::{NoSession, Result, error};
 
 use super::Transaction;
+use crate::conflicts::removals::keeper::{Keeper, Remover};
+use crate::conflicts::removals::passed_on::own_rows_key;
 use crate::database::locks::{TableLock, Wait};
 use crate::errors::vanished;
 use crate::read::set_aside::Duplicates;
+use crate::read::snapshot::Snapshot;
 use crate::schema::catalog::{Mode, Replication, Table};
 use crate::schema::row_version::{RowChanges, RowVersion};
 
 impl Transaction {
+    /// The rows are about to become this node's own. Unless they all were, a later drop must keep them.
+    fn note_if_rows_are_own(&self, table: &Table, latest: &Snapshot) -> Result<()> {
+        let before = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
+        let remover = Remover::Local(self.database().store().node());
+        let Some(keeper) = Keeper::for_drop(&before, table.oid, remover) else {
+            return Ok(());
+        };
+        let mut are_own = true;
+        let note = |_| {
+            are_own = false;
+            Ok(())
+        };
+        keeper.find_dropped(|_, row| Ok(row), note)?;
+        if are_own {
+            self.put_local(&own_rows_key(table.oid), vec![1]);
+        }
+        Ok(())
+    }
+
     pub(super) fn make_local(&self, shared: &Arc<Table>) -> Result<()> {
         self.require_schema_right()?;
         self.lock_table(shared.oid, TableLock::AccessExclusive, Wait::Block)?;
         let before = self.catalog();
-        let mut scan = (self.latest()).scan(shared, &Vec::from_iter(0..shared.columns.len()))?;
+        let latest = self.latest();
+        self.note_if_rows_are_own(shared, &latest)?;
+        let mut scan = latest.scan(shared, &Vec::from_iter(0..shared.columns.len()))?;
         let mut duplicates = Duplicates::new(&self.latest(), shared);
         self.remove_rows(shared.oid, None)?;
         let replication = Replication {
