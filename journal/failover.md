@@ -40,7 +40,7 @@ Both uploaded 9.5 MB, of which four mates' shares are 37 to 38. The three parts 
 ## What is left
 
 The survivor has relays only of what the other passed on before merging it. What comes later, as steps of that depot's backlog, it must read and encode for its tablets.
-To keep those as relays too, it would have to find their moves, which it now takes on the other depot's word.
+To keep those as relays too, it would have to find their moves, which it now takes on the other depot's word. [two-depots.md](two-depots.md) has a later way round that.
 
 ## A check that was too strict
 

@@ -459,7 +459,8 @@ impl Replica {
         let mut has_new_relays = false;
         if !self.is_alone() && ready.scopes == *judge.held_scopes() {
             let mut relays = self.relays.lock();
-            has_new_relays = relays.review((&view, &ready), authority, staging, now)?;
+            has_new_relays =
+                relays.review((&view, &ready), (&self.store, authority), staging, now)?;
         }
         let role = authority.role(&self.store.node());
         let mut inbox = self.inbox.lock();

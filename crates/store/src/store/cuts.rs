@@ -39,6 +39,13 @@ impl Store {
         first.map(|it| it.sequence)
     }
 
+    /// The last cut that the snapshot numbered `sequence` has all of.
+    pub fn last_cut_through(&self, sequence: u64) -> Option<u64> {
+        let cuts = &self.pipeline.cutter.lock().cuts;
+        let count = cuts.partition_point(|it| it.sequence <= sequence);
+        Some(cuts[count.checked_sub(1)?].sequence)
+    }
+
     /// About how much is stored for cuts, before compression.
     pub fn cut_bytes(&self) -> u64 {
         self.pipeline.cutter.lock().bytes

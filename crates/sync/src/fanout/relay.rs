@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use siding_store::{BlobId, Dependency, NodeId, ScopeSet, Snapshot, free_bytes};
+use siding_store::{BlobId, Dependency, NodeId, ScopeSet, Snapshot, Store, free_bytes};
 
 use crate::apply::merge::check_rights;
 use crate::apply::readiness::Group;
@@ -31,6 +31,7 @@ use crate::authority::Authority;
 use crate::config::Config;
 use crate::error::Result;
 use crate::proto::manifest::{Manifest, Span};
+use crate::reconcile::sets::position;
 use crate::staging::files::{OpenFile, StagingFile};
 use crate::staging::footing::Footing;
 use crate::staging::inbox::ABANDON_AFTER;
@@ -60,6 +61,9 @@ pub(crate) struct Relay {
     /// spans say.
     pub sequence: u64,
     pub conditions: Vec<Dependency>,
+    /// If no cut had that snapshot when the relay was made: the last cut, and the heads that had moved since. These do as well. The next
+    /// cut may be that of the relay's own merge, and so have its rows.
+    pub last_cut: Option<(u64, Vec<Dependency>)>,
     /// The ordinary large values that it refers to. A peer can fetch them only once they are in the store.
     pub blobs: Vec<BlobId>,
     /// Whether it moves rows between scopes. It then goes only early, and is checked, since a peer takes a step's moves on this
@@ -156,7 +160,7 @@ impl Relays {
     pub(crate) fn review(
         &mut self,
         (view, ready): (&InboxView, &Group),
-        authority: &dyn Authority,
+        (store, authority): (&Store, &dyn Authority),
         staging: &Path,
         now: Instant,
     ) -> Result<bool> {
@@ -191,7 +195,7 @@ impl Relays {
             }
             let mut relay = None;
             if may_be_relayed(transfer, view, authority)? {
-                relay = self.keep(transfer, &view.snapshot, staging, now);
+                relay = self.keep(transfer, (store, &view.snapshot), staging, now);
             }
             let (peer, positions) = (transfer.peer, transfer.positions);
             tracing::debug!(%peer, positions, is_relayed = relay.is_some(), "a large batch is ready");
@@ -204,7 +208,7 @@ impl Relays {
     fn keep(
         &mut self,
         transfer: &Transfer,
-        snapshot: &Snapshot,
+        (store, snapshot): (&Store, &Snapshot),
         staging: &Path,
         now: Instant,
     ) -> Option<Arc<Relay>> {
@@ -236,6 +240,7 @@ impl Relays {
             scopes: ScopeSet::only(spans.iter().map(|span| span.lane.0)),
             sequence: footing.sequence,
             conditions,
+            last_cut: beyond_last_cut(store, snapshot, footing.sequence),
             blobs: requirements.blobs.iter().flat_map(|it| it.ids()).collect(),
             has_moves: has_moves(transfer),
             items: transfer.items,
@@ -287,6 +292,28 @@ impl Relays {
     pub(crate) fn is_in_crowd(&self, peer: NodeId) -> bool {
         self.crowd.contains(&peer)
     }
+}
+
+/// `snapshot` as its last cut and the heads that have moved since, if that cut is before `sequence` and they are few.
+fn beyond_last_cut(
+    store: &Store,
+    snapshot: &Snapshot,
+    sequence: u64,
+) -> Option<(u64, Vec<Dependency>)> {
+    let cut = store.last_cut_through(snapshot.sequence());
+    let cut = cut.filter(|cut| *cut < sequence)?;
+    let lanes = store
+        .changed_heads(cut)
+        .filter(|it| it.len() <= LANES_MAX)?;
+    let heads = lanes.into_iter().map(|lane @ (scope, writer)| {
+        let position = position(snapshot, lane).ok()?;
+        Some(Dependency {
+            scope,
+            writer,
+            position,
+        })
+    });
+    Some((cut, heads.collect::<Option<_>>()?))
 }
 
 /// Whether `transfer` has only ordinary rows, and will not be refused. If it moves any, all must be its sender's own.

@@ -244,7 +244,8 @@ impl Timing {
 
     pub(crate) fn note_arrival(&mut self, now: Instant) {
         self.interval = now.saturating_duration_since(self.last_arrival);
-        self.last_arrival = now;
+        // A frame is noted once it is decoded, with the time at which that began.
+        self.last_arrival = now.max(self.last_arrival);
     }
 }
 

@@ -194,3 +194,20 @@ fn a_depot_takes_from_another_depot_what_a_tablet_has_begun_to_upload() {
         assert!(fleet.status(radio, 0).rows_sent < ROWS / 2 && fleet.status(radio, 0).in_sync);
     }
 }
+
+#[test]
+fn a_depot_is_not_blamed_for_a_frame_that_the_tablet_was_slow_to_decode() {
+    let mut site = Site::new(true, false);
+    let (began, [first, second]) = (site.fleet.now, site.links);
+    site.fleet.link(first).is_silent = false;
+    (site.fleet.link(first).exhaust(&Step::SENDING, began)).unwrap();
+    site.fleet.pass(Duration::from_secs(60));
+    let (now, link) = (site.fleet.now, site.fleet.link(first));
+    link.ends[0].session.note_own_delay(now);
+    assert!(link.step(1, Step::DeliverBulk, began).unwrap());
+    link.is_silent = true;
+    site.settle();
+    let waiting = &site.fleet.links[&second].ends[0].session;
+    assert_eq!(waiting.wait(now), Some(Wait::Source(site.fleet.id(0))));
+    assert_eq!(site.fleet.status(second, 0).rows_received, 0);
+}

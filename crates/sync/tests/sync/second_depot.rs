@@ -174,6 +174,27 @@ fn batches_that_wait_for_a_decoder_are_not_uploaded_again_and_may_be_staged_in_a
     assert_eq!(fleet.status(again, 0).rows_sent, 0);
 }
 
+#[test]
+fn a_relay_is_used_although_no_cut_lies_between_its_arrival_and_its_merge() {
+    for has_small_commit in [true, false] {
+        let (mut fleet, counter) = after_work(&["all", "all", "a", "a"], SECOND, 20);
+        fleet.connect(SECOND, FIRST);
+        fleet.insert(SECOND, "a", 1);
+        fleet.sync(AUTHOR, SECOND);
+        if has_small_commit {
+            fleet.sync(TABLET, SECOND);
+        }
+        fleet.update(AUTHOR, &[counter], b"after the small commit");
+        fleet.insert(AUTHOR, "a", WEEK as usize);
+        upload(&mut fleet, AUTHOR);
+        let link = fleet.connect(TABLET, SECOND);
+        let (shown, encoded) = fetch(&mut fleet, link);
+        // The small commit must go first, and only the cut of the relay's own merge has it.
+        assert_eq!(encoded < WEEK / 50, has_small_commit, "{encoded}");
+        assert!(!shown.contains(&(1 + 20 * ROWS + WEEK)), "{shown:?}");
+    }
+}
+
 /// Both depots have the author's week as relays, and have yet to merge it. The tablet is in their crowds, and its links have paused.
 fn before_the_merges(level: Level) -> (Fleet, [usize; 2], Vec<ApplyTask>) {
     let (mut fleet, _) = after_work(&["all", "all", "a", "a"], AUTHOR, COMMITS);
