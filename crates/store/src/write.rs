@@ -17,7 +17,9 @@
 //! then        announce it                              Shared::announce
 //! ```
 
+mod budget;
 pub(crate) mod chunk_merger;
+mod cost;
 mod derivation;
 pub(crate) mod group;
 pub(crate) mod head_start;
@@ -26,7 +28,7 @@ pub(crate) mod merge;
 pub(crate) mod pipeline;
 pub(crate) mod placer;
 pub(crate) mod positions;
-mod rehearsal;
+pub(crate) mod rehearsal;
 pub(crate) mod revisits;
 pub(crate) mod rewrite;
 mod round;
