@@ -64,10 +64,23 @@ A tablet with two depots is offered each early relay, and answers only once it h
 
 - A tablet challenged a live depot whenever a frame took it about 3 s to decode ([TWIN-1](bugs/TWIN-1-a-busy-tablet-challenged-a-live-depot.md)).
 - A crew uploads to one depot, by lot. A tablet that had yet to learn who was at an address did not wait for that greeting, and two of eight went to the other depot.
+- A tablet's link to its second depot rests once the two have synced. When the first depot died, it began to follow again only after its last batch was applied. One tablet's link stood idle for 25 s behind a merge. It now waits only until that batch has arrived.
+- An offer was trimmed by a promise even where the steps that had arrived covered it. So a depot's offer back counted on a tablet's whole upload, and a pause of 4 s in that opened a new round on the backbone. What has arrived now goes first.
 
 ## Result
 
-RESULT
+| one crew, which mostly uploads to the depot that dies | positions from the survivor's store | the most that a tablet encoded | tablets' challenges | MB down to one tablet, at most |
+| --- | --- | --- | --- | --- |
+| Before | 1,434,000 | 541,000 | 1 | |
+| With the backbone's changes, convoys, and the first two causes of relays that were passed over | 1,993,000 | 409,000 | 8 | 33.5 |
+| With the last cut as a footing, and TWIN-1 fixed | 4,000 | 394,000 | 0 | 27.4 |
+
+The second row was worse than the first. Its depots were starved, so the death came at 53 s, and its tablets took two threads, so their frames were slower to decode. That is how the last two causes were found.
+The third run also had [decoding first](decoding-first.md), and its rows were checked. Its slowest tablet took 104 s, with ten nodes on six busy cores, so it says nothing of the target.
+
+At full size, the changes of the second row and decoding first together ended the uploads at 17 to 18 s in place of 30 to 61, with 341 MB up. The slowest tablet took 91 s against 96, and tablets then computed for 94% of the time.
+
+The changes of the second row were not measured apart, and the last two of the smaller causes were not timed. Each has a test of its counts in `second_depot.rs`, but for the wait for a greeting.
 
 ## What is left
 

@@ -890,6 +890,14 @@ impl Round {
             && !self.audit.is_repairing()
     }
 
+    /// Whether both sides' batches have crossed, and wait for nothing but their merges.
+    pub(crate) fn is_only_merging(&self) -> bool {
+        self.receiver.has_all_arrived()
+            && !self.receiver.is_fetching_blobs()
+            && self.sender.as_ref().is_some_and(Sender::has_all_gone)
+            && !self.audit.is_repairing()
+    }
+
     /// Once the peer has sent all that it has, it will never go on with a transfer that broke off: it has been restored
     /// to a time before that. Such a transfer must not keep large values on the disk.
     pub(crate) fn discard_forsaken_transfers(&self) {

@@ -278,3 +278,37 @@ fn a_relay_that_is_lost_after_its_promise_costs_only_a_new_round() {
     assert_eq!(fleet.rows(TABLET), 601 + WEEK);
     assert!(fleet.status(link, 0).in_sync);
 }
+
+#[test]
+fn a_link_that_has_rested_goes_on_without_waiting_for_a_merge() {
+    let (mut fleet, ..) = after_a_week();
+    let link = fleet.connect(TABLET, SECOND);
+    fleet.link(link).ends[0].session.follow(false);
+    let settle = |fleet: &mut Fleet| settle_without(fleet, &[TABLET], |_| true);
+    fleet.insert(SECOND, "a", 600);
+    let mut merging = settle(&mut fleet);
+    fleet.insert(SECOND, "a", 600);
+    fleet.link(link).ends[0].session.follow(true);
+    merging.extend(settle(&mut fleet));
+    assert_eq!(fleet.rows(TABLET), 1);
+    assert_eq!(fleet.status(link, 0).rows_received, 1200);
+}
+
+#[test]
+fn the_backbone_does_not_challenge_a_tablet_for_steps_that_have_arrived() {
+    let (mut fleet, _, backbone) = after_a_week();
+    let (radio, now) = (fleet.connect(AUTHOR, FIRST), fleet.now);
+    let link = fleet.link(radio);
+    while link.ends[1].session.status().rows_received < 100 {
+        let steps = Step::SYNC.map(|step| [0, 1].map(|end| link.step(end, step, now).unwrap()));
+        assert!(steps.as_flattened().contains(&true));
+    }
+    link.is_silent = true;
+    let mut merging = settle_without(&mut fleet, &[FIRST], |_| true);
+    assert!(fleet.rows(SECOND) > 1 && fleet.rows(FIRST) == 1);
+    let sent = |fleet: &Fleet| [0, 1].map(|end| fleet.status(backbone, end).rows_sent);
+    let before = sent(&fleet);
+    fleet.pass(std::time::Duration::from_secs(5));
+    merging.extend(settle_without(&mut fleet, &[FIRST], |_| true));
+    assert_eq!(sent(&fleet), before);
+}
