@@ -174,6 +174,27 @@ fn batches_that_wait_for_a_decoder_are_not_uploaded_again_and_may_be_staged_in_a
     assert_eq!(fleet.status(again, 0).rows_sent, 0);
 }
 
+#[test]
+fn a_relay_is_used_although_no_cut_lies_between_its_arrival_and_its_merge() {
+    for has_small_commit in [true, false] {
+        let (mut fleet, counter) = after_work(&["all", "all", "a", "a"], SECOND, 20);
+        fleet.connect(SECOND, FIRST);
+        fleet.insert(SECOND, "a", 1);
+        fleet.sync(AUTHOR, SECOND);
+        if has_small_commit {
+            fleet.sync(TABLET, SECOND);
+        }
+        fleet.update(AUTHOR, &[counter], b"after the small commit");
+        fleet.insert(AUTHOR, "a", WEEK as usize);
+        upload(&mut fleet, AUTHOR);
+        let link = fleet.connect(TABLET, SECOND);
+        let (shown, encoded) = fetch(&mut fleet, link);
+        // The small commit must go first, and only the cut of the relay's own merge has it.
+        assert_eq!(encoded < WEEK / 50, has_small_commit, "{encoded}");
+        assert!(!shown.contains(&(1 + 20 * ROWS + WEEK)), "{shown:?}");
+    }
+}
+
 /// Both depots have the author's week as relays, and have yet to merge it. The tablet is in their crowds, and its links have paused.
 fn before_the_merges(level: Level) -> (Fleet, [usize; 2], Vec<ApplyTask>) {
     let (mut fleet, _) = after_work(&["all", "all", "a", "a"], AUTHOR, COMMITS);
@@ -256,4 +277,38 @@ fn a_relay_that_is_lost_after_its_promise_costs_only_a_new_round() {
     fleet.settle();
     assert_eq!(fleet.rows(TABLET), 601 + WEEK);
     assert!(fleet.status(link, 0).in_sync);
+}
+
+#[test]
+fn a_link_that_has_rested_goes_on_without_waiting_for_a_merge() {
+    let (mut fleet, ..) = after_a_week();
+    let link = fleet.connect(TABLET, SECOND);
+    fleet.link(link).ends[0].session.follow(false);
+    let settle = |fleet: &mut Fleet| settle_without(fleet, &[TABLET], |_| true);
+    fleet.insert(SECOND, "a", 600);
+    let mut merging = settle(&mut fleet);
+    fleet.insert(SECOND, "a", 600);
+    fleet.link(link).ends[0].session.follow(true);
+    merging.extend(settle(&mut fleet));
+    assert_eq!(fleet.rows(TABLET), 1);
+    assert_eq!(fleet.status(link, 0).rows_received, 1200);
+}
+
+#[test]
+fn the_backbone_does_not_challenge_a_tablet_for_steps_that_have_arrived() {
+    let (mut fleet, _, backbone) = after_a_week();
+    let (radio, now) = (fleet.connect(AUTHOR, FIRST), fleet.now);
+    let link = fleet.link(radio);
+    while link.ends[1].session.status().rows_received < 100 {
+        let steps = Step::SYNC.map(|step| [0, 1].map(|end| link.step(end, step, now).unwrap()));
+        assert!(steps.as_flattened().contains(&true));
+    }
+    link.is_silent = true;
+    let mut merging = settle_without(&mut fleet, &[FIRST], |_| true);
+    assert!(fleet.rows(SECOND) > 1 && fleet.rows(FIRST) == 1);
+    let sent = |fleet: &Fleet| [0, 1].map(|end| fleet.status(backbone, end).rows_sent);
+    let before = sent(&fleet);
+    fleet.pass(std::time::Duration::from_secs(5));
+    merging.extend(settle_without(&mut fleet, &[FIRST], |_| true));
+    assert_eq!(sent(&fleet), before);
 }
