@@ -20,6 +20,7 @@ mod config;
 mod decoders;
 mod error;
 mod fleet;
+mod gathering;
 pub mod greeting;
 mod housekeeping;
 mod local;

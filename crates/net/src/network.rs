@@ -17,6 +17,7 @@ use tokio::sync::watch;
 
 use crate::error::Trouble;
 use crate::fleet::{collection, mutual_mending, office, retirement, safety};
+use crate::gathering::Gathering;
 use crate::node::Node;
 use crate::peer::connection::Connection;
 use crate::peer::table::Callee;
@@ -46,14 +47,15 @@ struct Runtimes {
     packets: Runtime,
 }
 
-fn runtime(name: &str, workers: usize) -> std::io::Result<Runtime> {
-    Builder::new_multi_thread()
+fn runtime(name: &str, workers: usize) -> Builder {
+    let mut builder = Builder::new_multi_thread();
+    builder
         .worker_threads(workers.max(1))
         .thread_keep_alive(Duration::from_secs(3))
         .thread_name(name)
         .thread_stack_size(siding_store::STACK_BYTES)
-        .enable_all()
-        .build()
+        .enable_all();
+    builder
 }
 
 /// A node whose TCP port is taken goes on with UDP alone. The port may well be meant for another
@@ -110,16 +112,20 @@ impl Network {
         } else {
             1
         };
+        let gathering = Arc::new(Gathering::default());
+        let resting = gathering.clone();
         let runtimes = Runtimes {
-            sessions: runtime("net", workers.min(8))?,
-            packets: runtime("packets", workers.min(2))?,
+            sessions: runtime("net", workers.min(8)).build()?,
+            packets: runtime("packets", workers.min(2))
+                .on_thread_park(move || resting.rest())
+                .build()?,
         };
         let collection_interval = config.collection_interval;
         let (proxy, most_tcp_callers) = (config.proxy.clone(), config.most_tcp_callers);
         let discovering_at = local_address.filter(|_| config.discover);
         let advertised = config.advertise.clone();
         let packets = runtimes.packets.handle().clone();
-        let node = Arc::new(Node::open(store, config, packets)?);
+        let node = Arc::new(Node::open(store, config, packets, gathering)?);
         node.pause_routers();
         if let Err(error) = node.clerk.remove_unfinished() {
             tracing::warn!(%error, hint = "it is tried again at the next start", "could not remove unfinished strict copies");

@@ -29,6 +29,7 @@ use crate::fleet::releases::Releases;
 use crate::fleet::retirement::Retirement;
 use crate::fleet::safety::Vouchers;
 use crate::fleet::standing::Standing;
+use crate::gathering::Gathering;
 use crate::greeting::Rejection;
 use crate::peer::backlogs::Backlogs;
 use crate::peer::connection::Connection;
@@ -135,6 +136,7 @@ pub(crate) struct Node {
     pub encoders: Semaphore,
     pub decoders: Arc<Decoders>,
     pub precedence: Precedence,
+    pub gathering: Arc<Gathering>,
     /// Turns at judging callers' hellos.
     pub admissions: Arc<Semaphore>,
     /// Why this node can never join, once that is known.
@@ -153,8 +155,13 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    /// Tunnels' packets are handled on `packets`.
-    pub fn open(store: Arc<Store>, config: Config, packets: Handle) -> Result<Self> {
+    /// Tunnels' packets are handled on `packets`, whose threads heed `gathering`.
+    pub fn open(
+        store: Arc<Store>,
+        config: Config,
+        packets: Handle,
+        gathering: Arc<Gathering>,
+    ) -> Result<Self> {
         let membership = Arc::new(Membership::new(store.clone()));
         let releases = Releases::load(&store)?;
         enrol(&membership, &store, &config)?;
@@ -250,6 +257,7 @@ impl Node {
             encoders: Semaphore::new(store.options().threads),
             decoders,
             precedence: Precedence::default(),
+            gathering,
             admissions: Arc::new(Semaphore::new(ADMISSIONS_MAX)),
             failed_join: watch::Sender::new(None),
             breakdown: watch::Sender::new(None),

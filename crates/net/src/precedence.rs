@@ -86,6 +86,10 @@ impl Drop for Timing<'_> {
 }
 
 impl Precedence {
+    pub fn is_starved(&self) -> bool {
+        self.times.lock().is_starved()
+    }
+
     /// Also says whether the tablet is starved.
     fn begin_frame(&self) -> (Timing<'_>, bool) {
         let (began, mut times) = (Instant::now(), self.times.lock());

@@ -22,8 +22,9 @@ use crate::staging::transfer::{Transfer, Transfers};
 
 /// However long a rush lasts, a batch waits for the rest of its scope only until so long after it began.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// The same on a tablet that is behind. A crew's weeks take about so long to decode on a quarter of a core.
-const PATIENCE_BEHIND: Duration = Duration::from_secs(60);
+/// The same on a tablet that is behind. A crew's weeks take a minute to decode on a quarter of a core, and a batch that has
+/// waited for two is shelved.
+const PATIENCE_BEHIND: Duration = Duration::from_secs(90);
 /// About what a good link takes to pass one row on.
 const ROW_TIME: Duration = Duration::from_micros(20);
 

@@ -80,7 +80,7 @@ fn a_mates_commit_and_another_scopes_backlog_do_not_wait() {
 }
 
 #[test]
-fn a_tablet_that_is_behind_merges_once_it_has_caught_up_or_after_a_minute() {
+fn a_tablet_that_is_behind_merges_once_it_has_caught_up_or_after_90_seconds() {
     for has_caught_up in [true, false] {
         let (mut fleet, _) = after_work(&["all", "a"], DEPOT, COMMITS);
         fleet.nodes[&AUTHOR].replica.set_behind(true);
@@ -94,7 +94,7 @@ fn a_tablet_that_is_behind_merges_once_it_has_caught_up_or_after_a_minute() {
         if has_caught_up {
             fleet.nodes[&AUTHOR].replica.set_behind(false);
         } else {
-            fleet.pass(Duration::from_secs(31));
+            fleet.pass(Duration::from_secs(61));
             carry_one_frame(&mut fleet, QUICK);
         }
         while fleet.publish() {}
