@@ -59,6 +59,8 @@ use crate::staging::transfer::{Blocker, Transfer, TransferId, TransferState};
 use crate::staging::view::InboxView;
 
 const HIDING_PAUSE: Duration = Duration::from_secs(2);
+/// A few times the bytes that an ordinary row takes while it is merged.
+const ROOM_FOR_EACH_ROW: u64 = 1024;
 
 /// The node's side of sync.
 pub struct Replica {
@@ -268,8 +270,14 @@ impl Replica {
         outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
-    fn load(&self) -> Load {
-        if self.is_behind.load(Ordering::Relaxed) {
+    /// With so many `rows` ready to merge.
+    fn load(&self, rows: u64) -> Load {
+        // One large merge must not fail on a disk that has room for several smaller ones.
+        let has_room = || {
+            let free = siding_store::free_bytes(&self.config.staging_directory);
+            free.is_none_or(|free| rows < free / ROOM_FOR_EACH_ROW)
+        };
+        if self.is_behind.load(Ordering::Relaxed) && has_room() {
             Load::Behind
         } else if self.encodings.load(Ordering::Relaxed) > 0 {
             Load::Sending
@@ -508,7 +516,11 @@ impl Replica {
         let small_rows = self.store.options().small_rows as u64;
         let scheduler = &mut schedule.scheduler;
         let limits = (small_rows, role.is_depot());
-        let arrivals = Arrivals::new(&view.transfers, self.load(), now);
+        let arrivals = Arrivals::new(
+            &view.transfers,
+            self.load(total_size(&ready.transfers)),
+            now,
+        );
         let ready = (ready, &arrivals);
         let Some((group, turn)) = scheduler.choose(&judge, ready, &self.config, limits)? else {
             return Ok(None);

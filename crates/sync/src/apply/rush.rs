@@ -68,8 +68,7 @@ impl Arrivals {
             Load::Light => return,
             Load::Rush => (self.scopes.clone(), PATIENCE),
             Load::Sending => (all_scopes(), PATIENCE),
-            // Whatever overtakes a backlog is urgent.
-            Load::Behind if ready.iter().any(|it| it.manifest.overtakes) => return,
+            Load::Behind if ready.iter().any(|it| is_pressing(it)) => return,
             Load::Behind => (all_scopes(), PATIENCE_BEHIND),
         };
         for transfer in ready.iter() {
@@ -96,6 +95,11 @@ pub(crate) fn decoding_due(transfer: &Transfer, all: &Transfers, config: &Config
     let rows = rows_ahead.saturating_add(config.longest_chunk_positions());
     let time = ROW_TIME * u32::try_from(rows).unwrap_or(u32::MAX);
     transfer.timing.began + time.min(PATIENCE)
+}
+
+/// Whether it overtakes a backlog, or may take rights away.
+fn is_pressing(transfer: &Transfer) -> bool {
+    transfer.manifest.overtakes || !transfer.requirements.catalog.is_empty()
 }
 
 fn is_arriving(transfer: &Transfer) -> bool {
