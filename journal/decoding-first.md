@@ -27,6 +27,10 @@ Holding merges back was not timed by itself. On a quarter it is what makes one m
 With `--hotspots`, each tablet made one merge, the largest took 288 MB, and uploads ended at 25 s. One pair of mates began a second round, which brought a week twice. An earlier study had 495 MB, 38 s and 7 to 10 challenges.
 So a further rule that no merge begins before the tablet's upload has ended was not needed. It would also have kept a slow link's steps from showing.
 
+With all the changes, and others of that day, a whole crew on half a core took 74 to 79 s and 31 to 35 s of CPU, with every row right. The largest tablet took 265 MB, and the slowest small commit 103 ms.
+Compaction and packing took under 0.1 s before a tablet showed all. Both can still begin if no frame comes and nothing is merged for 3 s, as when a depot dies, and that was not measured.
+`windows --scale 0.12` took 28.8 s against 29.0, and its urgent transactions were within 0.2 s of the old ones or faster. It was too short to have an outage.
+
 ## What one more merge costs
 
 | positions in a tablet's last merge | 259,000 | 603,000 | 1,191,000 | 1,484,000 |
