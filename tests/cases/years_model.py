@@ -9,6 +9,7 @@ import psycopg
 from fleet import Node, connect
 
 KEEP = datetime.timedelta(days=21)
+LONG_KEEPS = {"vehicle_checks": datetime.timedelta(weeks=52), "calibrations": datetime.timedelta(weeks=104)}
 # A row leaves within three weeks, or a quarter more if it was kept. The head office steps once a week here, and a lost tablet delays it by two.
 LONGEST_STAY = datetime.timedelta(weeks=19)
 OPEN = "status <> 'closed'"
@@ -98,7 +99,7 @@ class Model:
 
         def stays(name: str, key: str) -> bool:
             (column, unless), row = RULES[name], self.tables[name].rows[key]
-            return bool(unless and row["status"] != "closed") or time_of(row[column]) > now - KEEP
+            return bool(unless and row["status"] != "closed") or time_of(row[column]) > now - LONG_KEEPS.get(name, KEEP)
         queue, needed = [leader for leader in families if stays(*leader)], set()
         while queue:
             for name, key in families.pop(queue.pop(), ()):
