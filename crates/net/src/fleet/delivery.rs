@@ -17,6 +17,7 @@
 
 mod ways;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -25,7 +26,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use siding_members::Member;
 use siding_store::{
-    FleetId, NodeId, Reached, ScopeId, ScopeSet, Seq, Snapshot, Unsynced, WriterId,
+    Fingerprint, FleetId, NodeId, Reached, ScopeId, ScopeSet, Seq, Snapshot, Unsynced, WriterId,
 };
 use siding_sync::Authority;
 use tokio::sync::Notify;
@@ -74,15 +75,36 @@ impl Enquiry {
             &encode(&(fleet.0, self, content)),
         )
     }
+}
 
-    fn positions_in(&self, snapshot: &Snapshot) -> Result<Vec<Seq>> {
-        let mut positions = Vec::new();
-        for (scope, writer) in &self.lanes {
-            let head = snapshot.head(*scope, *writer)?;
-            let own = head.filter(|head| head.origin.node == self.asker);
-            positions.push(own.map_or(0, |head| head.position));
+/// How far this node had an enquiry's lanes when it last looked. It looks after every change, and a tablet has a lane for each
+/// period that each of its runs wrote in. So it reads only those of the scopes whose heads have changed.
+#[derive(Default)]
+struct Coverage {
+    positions: Vec<Seq>,
+    /// Those of the heads of the lanes' scopes.
+    summaries: BTreeMap<ScopeId, Fingerprint>,
+}
+
+impl Coverage {
+    fn updated(&self, enquiry: &Enquiry, snapshot: &Snapshot) -> Result<Self> {
+        let mut now = Self::default();
+        for (index, &lane @ (scope, writer)) in enquiry.lanes.iter().enumerate() {
+            if let Entry::Vacant(entry) = now.summaries.entry(scope) {
+                entry.insert(snapshot.head_summary(scope, WriterId::MIN..=WriterId::MAX)?);
+            }
+            now.positions.push(match self.positions.get(index) {
+                Some(known) if self.summaries[&scope] == now.summaries[&scope] => *known,
+                // It has been found to be the asker's.
+                Some(1..) => snapshot.head_position(lane)?,
+                _ => {
+                    let head = snapshot.head(scope, writer)?;
+                    let own = head.filter(|head| head.origin.node == enquiry.asker);
+                    own.map_or(0, |head| head.position)
+                }
+            });
         }
-        Ok(positions)
+        Ok(now)
     }
 }
 
@@ -92,6 +114,7 @@ struct Correspondence {
     statements: BTreeMap<(NodeId, u64), Statement>,
     /// How many of those were by unknown keys when they first came.
     strangers: usize,
+    coverage: Coverage,
 }
 
 /// This node's own enquiry.
@@ -335,6 +358,7 @@ impl Node {
             enquiry: Arc::new(enquiry),
             statements: BTreeMap::new(),
             strangers: 0,
+            coverage: Coverage::default(),
         });
         self.wakers.deliveries.notify_one();
         Ok(())
@@ -576,6 +600,7 @@ impl Node {
             enquiry,
             statements,
             strangers: 0,
+            coverage: Coverage::default(),
         };
         state.open.insert(id, correspondence);
         state.own = Some(OwnEnquiry {
@@ -599,8 +624,9 @@ impl Node {
             if open.enquiry.asker == self.id {
                 continue;
             }
-            let mut positions = open.enquiry.positions_in(&snapshot)?;
             let known = open.statements.get(&(self.id, run));
+            open.coverage = open.coverage.updated(&open.enquiry, &snapshot)?;
+            let mut positions = open.coverage.positions.clone();
             if known.is_none() {
                 self.replica.blobs().ask_for_values_of(open.enquiry.asker);
             }

@@ -7,7 +7,7 @@ use siding_crdt::bytes::Reader;
 use siding_crdt::fingerprint::Set;
 use siding_crdt::tombstone::is_tombstone_in;
 use siding_crdt::{
-    Cell, Document, Dot, Fingerprint, Head, Item, NodeId, RowKey, ScopeId, ScopeSet, Version,
+    Cell, Document, Dot, Fingerprint, Head, Item, NodeId, RowKey, ScopeId, ScopeSet, Seq, Version,
     WriterId,
 };
 use siding_disk::{Error, Result};
@@ -45,6 +45,14 @@ impl Snapshot {
             decode_head(bytes).map(|(_, head)| head)
         })?
         .transpose()
+    }
+
+    /// That [head](Self::head)'s position, or 0 if there is none. It decodes nothing else, and a head can name thousands of lanes.
+    pub fn head_position(&self, (scope, writer): (ScopeId, WriterId)) -> Result<Seq> {
+        let found = self.read(&keys::head(scope, writer), |bytes| {
+            postcard::from_bytes::<(u64, Seq)>(bytes).map_err(|_| Error::damaged("a head"))
+        })?;
+        Ok(found.transpose()?.map_or(0, |(_, position)| position))
     }
 
     /// The heads of `writers` in `scope`, in order.

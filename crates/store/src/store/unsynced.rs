@@ -67,8 +67,7 @@ impl Store {
                 if let Some(copy) = copy.filter(|_| !matches!(name, TrailName::Closed(_))) {
                     is_synced = true;
                     for need in &stretch.reach {
-                        let head = copy.head(need.scope, need.writer)?;
-                        is_synced &= head.map_or(0, |it| it.position) >= need.position;
+                        is_synced &= copy.head_position(need.lane())? >= need.position;
                     }
                 }
                 if !is_synced {

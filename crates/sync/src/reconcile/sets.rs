@@ -13,10 +13,8 @@ use crate::reconcile::reconciler::{Member, Point, Set, shorten};
 pub(crate) const ALL_WRITERS: RangeInclusive<WriterId> = WriterId::MIN..=WriterId::MAX;
 
 /// How far `snapshot` covers a lane.
-pub(crate) fn position(snapshot: &Snapshot, (scope, writer): Lane) -> Result<Seq> {
-    Ok(snapshot
-        .head(scope, writer)?
-        .map_or(0, |head| head.position))
+pub(crate) fn position(snapshot: &Snapshot, lane: Lane) -> Result<Seq> {
+    Ok(snapshot.head_position(lane)?)
 }
 
 pub(crate) fn is_within(inner: &ScopeSet, outer: &ScopeSet) -> bool {

@@ -2,7 +2,8 @@
 //!
 //! A record names no position, so it never calls for another, and nodes that exchange records come to rest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use parking_lot::Mutex;
 use siding_crdt::ids::digest;
@@ -144,6 +145,7 @@ impl Change<'_> {
             findings,
             records: VersionVector::new(),
             recent: None,
+            positions: HashMap::new(),
         };
         let mut hands_over_anew = false;
         if are_scopes_new {
@@ -210,8 +212,8 @@ impl Change<'_> {
         })
     }
 
-    fn stored_position(&self, (scope, writer): Lane) -> Result<Seq> {
-        Ok(self.now.head(scope, writer)?.map_or(0, |it| it.position))
+    fn stored_position(&self, lane: Lane) -> Result<Seq> {
+        self.now.head_position(lane)
     }
 
     fn position(&self, lane: Lane) -> Result<Seq> {
@@ -248,9 +250,18 @@ struct Clerk<'a> {
     records: VersionVector,
     /// The lanes of each scope that were written last, once that has been asked.
     recent: Option<BTreeMap<ScopeId, Vec<WriterId>>>,
+    /// Those that have been looked up. Each of a border's destinations asks for the same ones.
+    positions: HashMap<Lane, Seq>,
 }
 
 impl Clerk<'_> {
+    fn position(&mut self, lane: Lane) -> Result<Seq> {
+        Ok(match self.positions.entry(lane) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => *new.insert(self.change.position(lane)?),
+        })
+    }
+
     /// Writes what one border lacks.
     fn keep(&mut self, preview: Preview) -> Result<()> {
         let Preview {
@@ -275,7 +286,7 @@ impl Clerk<'_> {
         for to in Vec::from_iter(border.destinations.keys().copied()) {
             let has_arrival = entered.contains(&to);
             if has_arrival || (shown.contains(to) && noticing.has_region_of(to)) {
-                let named = self.to_clear(&border, to)?;
+                let named = self.clearable(&border, to)?;
                 if has_arrival || border.first_uncleared(to, &named).is_some() {
                     self.clear(&mut border, to, &named)?;
                 }
@@ -389,7 +400,7 @@ impl Clerk<'_> {
     }
 
     /// What a node that shows `to` may find named, as far as this node can clear it.
-    fn to_clear(&self, border: &Border, to: ScopeId) -> Result<Vec<(Naming, Seq)>> {
+    fn clearable(&mut self, border: &Border, to: ScopeId) -> Result<Vec<(Naming, Seq)>> {
         let readers = self.companions([to]);
         let matters = |naming: &Naming| {
             readers.has_region_of(naming.by)
@@ -408,7 +419,7 @@ impl Clerk<'_> {
                 // The node covers this, or it has been released.
                 position
             } else {
-                self.change.position(naming.lane)?
+                self.position(naming.lane)?
             };
             named.extend((covered > 0).then_some((naming, position.min(covered))));
         }
@@ -428,7 +439,7 @@ impl Clerk<'_> {
         }
         for (lane, position) in &mut cleared {
             let known = match lane.0 == from {
-                true => self.change.position(*lane)?,
+                true => self.position(*lane)?,
                 false => border.departures[lane],
             };
             *position = known.max(*position);
