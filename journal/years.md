@@ -2,7 +2,27 @@
 
 **Problem.** The fifth year should cost what the first did, within 1.2x. `scripts/years` runs 260 shrunken weeks of Harrowgate's schema to find out. It is on the cases' rig, which has the clock that ageing needs.
 
-## Where it stands
+## With long rules and edited times
+
+The script now restarts its tablets daily, and keeps one table for a year and one for two, filled from the start. Each day a tablet writes 20 rows of any age in each of those with one statement, and changes the times of four rows.
+**It has not been run for five years.** On four cores that builds shared, two runs with `--rows 700` were stopped after about 24 weeks. Every cell was right, and no tablet was refused or took over 200 MB. But neither run was level:
+
+| Mean of a week | Weeks 5 to 8 | Weeks 21 to 24 | With `--no-backdating`: 5 to 8 | 21 to 24 |
+| --- | --- | --- | --- | --- |
+| A tablet's CPU, s | 2.8 | 8.4 | 2.6 | 3.5 |
+| The regional depot's | 1.7 | 16 | 1.0 | 1.9 |
+| The head office's | 1.1 | 14 | 0.6 | 1.6 |
+| What a first copy gains each week, kB | | about 200 | | about 60 |
+
+- **Heads.** Each run of a tablet leaves one in each of the 40 periods that it writes in, and those stay until the period leaves. So a tablet's disk, its start and a first copy grow for two years, and the third quarter is no measure of the last.
+- **Backdating** adds records for each pair of periods ([SEASON-103](bugs/SEASON-103-backdated-and-moved-rows-cost-more-each-week.md)).
+
+Both runs were made before two changes that their profiles led to. With backdating, 49% of the two depots' CPU went on deciding which clearances to write, and most of that on decoding whole heads for their positions, again for each destination.
+Without, 38% went on enquiries, whose every lane was read again after each change. A position is now read by itself, and an enquiry's lanes only in the scopes whose heads have changed.
+
+## With rules of three weeks
+
+This and all below is of the script before that, with five restarts a week.
 
 Everything here ran on four cores of a busy machine, with incremental builds.
 
