@@ -40,3 +40,15 @@ Working out permissions was 63% of a depot's CPU on a Monday with ageing ([BRINK
 
 A period's id has its week XOR a hash, so neighbours in time are not neighbours in order. The runs are of ids with that hash taken out. A region then has two runs, itself and its periods, however long rows are kept.
 There is no cache to go stale, and every other use of rights gains too. Code that walks a set gets a plain one, which is made once. The stored and sent form is as it was.
+
+**Ageing still costs a small Monday 1.4 times as much, against a target of 1.1.** These are single runs of incremental builds, on four overloaded cores:
+`monday --weak --scale 0.075 --regions-each 10 --tablets-each 20 --table-scale 0.002 --spread 30 --absent-after 40 --seed 5`.
+
+| The morning | No ageing | Ageing, in two runs |
+| --- | --- | --- |
+| A depot's CPU, s | 20.5 | 28.4; 29.7 |
+| A tablet's CPU, s | 0.99 | 1.44; 1.36 |
+| Its radio, kB | 286 | 384; 361 |
+
+The depot's profile is now flat: permissions take 3%, and summaries of heads 2%. A week of a fiftieth lies in several periods, and each has its own signed heads and its own small chunks. That probably makes the bytes and the rest of the CPU,
+but we did not count it. No profile without ageing was taken.
