@@ -48,3 +48,6 @@ step nor a rewrite fitted. Smaller files and longer help by commits did not chan
 
 `VACUUM FULL` and the weekly rewrite need room for a copy of the tables on every disk. By levels a quarter of that was enough.
 A large commit on a cramped disk can wait for 5 s and a step, where it had waited for up to 6.5 s only after a failure. Merges on a cramped disk were not timed against levels.
+
+A small `week-end` (400,000 rows, three tablets) on a roomy disk cost the depot 1.04 s of CPU until quiet, and 1.03 before, in one run each. With six tablets, `week-end` and `failover --week` passed with each depot on a tmpfs
+of four times its folder. `replay` was not run.

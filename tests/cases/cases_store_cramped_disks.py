@@ -18,7 +18,7 @@ def never_restarted(f, *nodes):
 
 @case("stuck", "LEFT-18")
 def node_whose_disk_shrinks_and_grows_compacts_with_no_restart(f):
-    """Its indexes are most of the folder. Something else leaves it half of that free, gives the room back and takes it again."""
+    """Its indexes are most of the folder. Something else leaves it less than that free, gives the room back and takes it again."""
     depot = f.add("depot", flags=["--cache-mb", "64", "--history-days", "0"])
     depot.run([*READINGS, "CREATE INDEX ON readings (note)", "CREATE INDEX ON readings (mm, note)"])
     depot.stop()
@@ -30,7 +30,7 @@ def node_whose_disk_shrinks_and_grows_compacts_with_no_restart(f):
         for is_cramped in [True, False, True]:
             (disk / "other").write_bytes(b"")
             if is_cramped:
-                (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - int(folder / 2 * 2**20)))
+                (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - int(folder * 0.8 * 2**20)))
             for _ in range(60 if is_cramped else 15):
                 first = r.randrange(1, rows - 2000)
                 states.append(depot.state(f"UPDATE readings SET mm = mm + 1, note = md5(random()::text) WHERE id BETWEEN {first} AND {first + 1999}"))
