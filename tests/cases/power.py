@@ -25,8 +25,14 @@ class Disk:
 
     def die_at_fsync(self, count):
         """The node is killed as it starts to sync the n-th table from now. With 0 it is not."""
+        self.switch("FATAL_FSYNC", count)
+
+    def delay_fsyncs(self, ms):
+        self.switch("FSYNC_DELAY", ms * 1000)
+
+    def switch(self, name, value):
         with open(self.switches, "r+b") as file:
-            os.pwrite(file.fileno(), struct.pack("=q", count), SWITCHES.index("FATAL_FSYNC") * 8)
+            os.pwrite(file.fileno(), struct.pack("=q", value), SWITCHES.index(name) * 8)
 
     def files(self):
         """Python cannot read a time of birth."""

@@ -15,6 +15,7 @@ pub(crate) mod packed;
 pub(crate) mod parking;
 mod set_aside;
 mod side_sync;
+mod slow_syncs;
 pub(crate) mod table_file;
 pub(crate) mod tuning;
 mod wal_padding;

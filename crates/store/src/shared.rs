@@ -47,6 +47,8 @@ pub(crate) struct Shared {
     /// Shared by the large merges that are running or waiting for their turn. It only tells whether there are any.
     pub(crate) large_merges: RwLock<()>,
     pub(crate) brake: Brake,
+    /// Small changes that move rows wait while this is held, by a change whose last round they keep undoing. Taken after the turns.
+    pub(crate) moves_turn: RwLock<()>,
     pub(crate) note_numbers: AtomicU64,
     pub(crate) deferred_compaction: DeferredCompaction,
     pub(crate) current: RwLock<Snapshot>,

@@ -280,6 +280,7 @@ impl Store {
             busy_tables: Mutex::new(BusyTables::NONE),
             large_merges: RwLock::default(),
             brake: Brake::default(),
+            moves_turn: RwLock::default(),
             note_numbers: AtomicU64::new(next_note),
             recent: Mutex::new(recent),
             listeners: RwLock::default(),

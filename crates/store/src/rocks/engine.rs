@@ -33,6 +33,7 @@ use crate::rocks::loose_filter::{LooseChanges, LooseFilters};
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
 use crate::rocks::parking::Parking;
+use crate::rocks::slow_syncs::SlowSyncs;
 use crate::rocks::table_file::{Gap, TableFile};
 use crate::rocks::tuning::{
     LEVEL_0_FILES_DUE, Metadata, Pace, Room, caches, engine_options, table_options,
@@ -61,6 +62,8 @@ const RETRY_WAIT: Duration = Duration::from_millis(6500);
 const WATERMARK_PATIENCE: Duration = Duration::from_secs(10);
 /// The disk's room is looked at once in this many writes to the log.
 const ROOM_LOOK_INTERVAL: u64 = 64;
+/// See [`Engine::flush_ahead`].
+const FLUSHES_AHEAD_MAX: usize = 3;
 
 /// An open database.
 pub(crate) struct Database {
@@ -124,6 +127,7 @@ pub(crate) struct Engine {
     /// What every write fails with, once one is in the database and not in the watermark.
     unconfirmed: OnceLock<Error>,
     wal_padding: Mutex<WalPadding>,
+    pub(crate) slow_syncs: SlowSyncs,
     /// How many writes the log has ever had. It changes only while `wal_padding` is locked.
     logged_writes: AtomicU64,
     /// Whether the disk was tight at the start (see `Room::fit`).
@@ -275,6 +279,7 @@ impl Engine {
             watermark,
             unconfirmed: OnceLock::new(),
             wal_padding,
+            slow_syncs: SlowSyncs::default(),
             logged_writes: AtomicU64::new(logged_writes),
             is_levelled: room.is_tight(),
             lasting_bytes: AtomicU64::new(room.used),
@@ -401,7 +406,9 @@ impl Engine {
             .lock()
             .copy_write(number, writes.batch.data());
         wal_padding.prepare(self.db.path(), bytes);
+        let began = Instant::now();
         let written = self.change(|db| db.write_opt(writes.batch, &synced()));
+        self.slow_syncs.note(bytes, began.elapsed());
         self.pages.note_keys(&writes.changed);
         self.loose_filters.note(&writes.filtered);
         let mut copied = copying.map(|sync| sync?.finish());
@@ -495,7 +502,8 @@ impl Engine {
         self.watermark
             .lock()
             .begin_ingestion(&mut self.own_heads.lock(), end_of_new_files);
-        let ingested = self.change(|db| db.ingest_external_file_opts(&options, paths));
+        let ingest = || self.change(|db| db.ingest_external_file_opts(&options, paths));
+        let ingested = self.sync_new_log_during(ingest);
         self.pages
             .note_ranges(files.iter().map(|file| &file.changed));
         for file in files {
@@ -508,6 +516,32 @@ impl Engine {
         }
         self.confirm(|watermark, note| watermark.confirm_ingestion(note, end_of_new_files))?;
         self.look_at_room();
+        Ok(())
+    }
+
+    /// The first write to a new log must also sync the directory. On a slow disk this has that done during `work`.
+    fn sync_new_log_during<T>(&self, work: impl FnOnce() -> T) -> T {
+        std::thread::scope(|scope| {
+            if self.slow_syncs.are_usual() {
+                // If this fails, RocksDB has the next write try again, or refuses it.
+                let thread = std::thread::Builder::new().name("fsync".into());
+                _ = thread.spawn_scoped(scope, || self.db.flush_wal(true));
+            }
+            work()
+        })
+    }
+
+    /// Flushes before an ingestion takes the commit lock. One write that comes meanwhile means another flush under that lock. So
+    /// on a slow disk it tries again, unless writes leave no gaps.
+    pub(crate) fn flush_ahead(&self) -> Result<()> {
+        for _ in 0..FLUSHES_AHEAD_MAX {
+            let before = self.logged_writes.load(Ordering::Relaxed);
+            self.flush()?;
+            let has_gaps = self.logged_writes.load(Ordering::Relaxed) <= before + 2;
+            if !(self.slow_syncs.are_usual() && has_gaps && self.logged_sequence().is_some()) {
+                break;
+            }
+        }
         Ok(())
     }
 

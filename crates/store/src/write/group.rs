@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use siding_crdt::{Origin, RowKey, ScopeSet, TableId, Version};
+use siding_crdt::{ColumnId, Document, Origin, RowKey, ScopeSet, TableId, Version};
 use siding_disk::{Error, Result};
 
 use crate::cuts::cutter::Change;
@@ -103,6 +103,10 @@ impl Queue {
         may_leave: bool,
     ) -> Result<Joined> {
         let shared = &*pipeline.shared;
+        let moves = |change: &Document| change.cell(ColumnId::RELOCATION).is_some();
+        if shared.moves_turn.is_locked_exclusive() && changes.iter().any(|it| moves(&it.1)) {
+            drop(shared.moves_turn.read());
+        }
         let budget = if may_leave {
             Budget::new(&shared.options)
         } else {

@@ -275,6 +275,50 @@ fn commits_pass_a_merge_whose_rows_have_their_parent_moved_again_and_again() {
     assert_same_once_merged(node, &peer);
 }
 
+/// The mover must wait in the end, or the merge would never land. Nobody else does.
+#[test]
+fn other_commits_pass_a_merge_whose_rows_have_their_parent_moved_again_and_again() {
+    let (node, peer) = (Node::depot(), Node::depot());
+    let parent = peer.insert(Location::of(ScopeId(1)), 1)[0];
+    node.pull(&peer);
+    let child = Location {
+        scope: ScopeId(1),
+        parent: Some(parent),
+    };
+    let last_child = peer.insert(child, 600)[599];
+    let (node, publication) = (&node, node.fetch(&peer));
+    let mut hits = node.breakpoint.set(last_child);
+    std::thread::scope(move |threads| {
+        let merge = threads.spawn(|| node.store.publish(publication).unwrap());
+        let (mut mover, mut moves) = (threads.spawn(|| ()), 0);
+        while !merge.is_finished() {
+            let Ok(_moving_children) = hits.recv_timeout(Duration::from_millis(10)) else {
+                continue;
+            };
+            assert_ends(threads.spawn(|| _ = node.insert(Location::GLOBAL, 1)));
+            if mover.is_finished() {
+                moves += 1;
+                assert!(moves < 100, "the merge is kept out");
+                let to = Location::of(ScopeId(2 + moves % 2));
+                mover = threads.spawn(move || node.relocate(parent, to));
+                let began = Instant::now();
+                while !mover.is_finished() && began.elapsed() < Duration::from_secs(1) {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            }
+            // A mover that has waited takes the children along itself, and is not to be stopped.
+            if !mover.is_finished() {
+                break;
+            }
+            hits = node.breakpoint.set(last_child);
+        }
+    });
+    let rows = node.rows();
+    let with_parent = rows.values().filter(|it| it.0 == rows[&parent].0);
+    assert_eq!(with_parent.count(), 601);
+    assert_same_once_merged(node, &peer);
+}
+
 /// Has `peer` catch up with `node`, and compares their documents and their indexes.
 fn assert_same_once_merged(node: &Node, peer: &Node) {
     node.assert_sound();
