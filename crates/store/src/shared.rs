@@ -4,6 +4,7 @@
 
 pub(crate) mod brake;
 pub(crate) mod passing;
+pub(crate) mod pause;
 pub(crate) mod writers;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use crate::rocks::engine::Engine;
 use crate::rocks::own_heads::NotedHead;
 use crate::shared::brake::Brake;
 use crate::shared::passing::{BusyTables, Written};
+use crate::shared::pause::Pause;
 use crate::shared::writers::Writers;
 use crate::sort::run::Scratch;
 
@@ -49,6 +51,7 @@ pub(crate) struct Shared {
     pub(crate) brake: Brake,
     /// Small changes that move rows wait while this is held, by a change whose last round they keep undoing. Taken after the turns.
     pub(crate) moves_turn: RwLock<()>,
+    pub(crate) pause: Pause,
     pub(crate) note_numbers: AtomicU64,
     pub(crate) deferred_compaction: DeferredCompaction,
     pub(crate) current: RwLock<Snapshot>,
@@ -65,9 +68,13 @@ impl Shared {
         self.engine.segment_bytes(&self.options)
     }
 
+    pub(crate) fn take_large_turn(&self) -> MutexGuard<'_, ()> {
+        self.pause.lifted_during(|| self.large_turn.lock())
+    }
+
     /// Waits until no change of any size is under way, and keeps new ones from starting.
     pub(crate) fn lock_all(&self) -> ([MutexGuard<'_, ()>; 2], MutexGuard<'_, CommitLock>) {
-        let turns = [self.large_turn.lock(), self.medium_turn.lock()];
+        let turns = [self.take_large_turn(), self.medium_turn.lock()];
         (turns, self.commit_lock.lock())
     }
 

@@ -281,6 +281,7 @@ impl Store {
             large_merges: RwLock::default(),
             brake: Brake::default(),
             moves_turn: RwLock::default(),
+            pause: Default::default(),
             note_numbers: AtomicU64::new(next_note),
             recent: Mutex::new(recent),
             listeners: RwLock::default(),
