@@ -39,6 +39,11 @@ One run each, on a shared machine.
 | A move and a delete of the contested row, on the tablet; the depot | 18.4; 1.9 | 0.03; 0.03 |
 | 600 rows at a time beside `VACUUM FULL` | 22.8 | Under 5, which is what the case asks |
 
+Small commits pay for the second join. With both programs on one core at once and their folders in memory, three runs, a commit of one row took 0 to 7% more CPU,
+and one of 100 rows from 1% less to 15% more. `siding-lab writes` showed no difference beyond its noise, which was about 15%.
+
+[REST-14](bugs/REST-14-a-commit-waited-for-a-dozen-fsyncs.md) has the fsyncs under the lock.
+
 ## What is left
 
 - A strict commit cannot leave its group. If a merge brings its rows many children or values while it waits at the gate, they are handled under the lock.

@@ -13,8 +13,17 @@
 
 **Tests.** `hot_parent_that_once_moved_stops_commits_in_every_merge`, by hand, and `commits_pass_a_merge_whose_rows_have_their_parent_moved_at_the_last_moment`.
 
-**What is left.** These still grow under the lock. None loses anything. `commits_pass_a_merge_whose_rows_have_their_parent_moved_again_and_again` shows the second, and is expected to fail. The others are by reading.
+**Later.** Two more were closed with [the rule of the commit lock](../commit-lock.md).
 
-- A small commit that moves a parent is sized before it queues. If a merge lands that parent's children in between, they follow it in the group commit.
-- The last round keeps the lock at its sixth attempt, or a client that moves such a parent to and fro could keep a merge out for ever. Its count reads the keys of all staged children of a row that has just moved.
+- A small commit that moved a parent was sized before it queued, and children that a merge landed in between followed it in the group. It now leaves the group
+  (`a_move_leaves_its_group_if_a_merge_has_just_brought_many_children`).
+- The last round kept the lock at its sixth attempt, so a client that moved a parent to and fro stopped everybody. From the second attempt on, small changes that
+  move rows now wait for the merge instead, and all others pass (`other_commits_pass_a_merge_whose_rows_have_their_parent_moved_again_and_again`).
+
+**What is left.** None of it loses anything.
+
+- The mover itself waits, and so does any other move. `commits_pass_a_merge_whose_rows_have_their_parent_moved_again_and_again` shows that, and is expected to fail.
+  A merge shows its children with their parent, so either the mover waits or the merge never lands. A timed pause would let the test pass, but would
+  prove no end to the merge, and was not built.
+- The last round's count reads the keys of all staged children of a row that has just moved.
 - Heads are written under the lock, so a first copy holds it in proportion to its lanes.

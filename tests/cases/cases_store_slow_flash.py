@@ -5,8 +5,8 @@ import time
 
 import psycopg
 from power import Disk, build_library
-from rig import answer, case, connect, now, until
-from steps_store import READINGS, comes_back, insert, preloaded
+from rig import answer, by_hand, case, connect, expected_failure, now, until
+from steps_store import READINGS, comes_back, insert, preloaded, tables
 
 SCHEMA = ["CREATE TABLE notes (id int PRIMARY KEY)", *READINGS, "CREATE INDEX ON readings (note)"]
 
@@ -42,6 +42,39 @@ def expect_all_or_none(f, tablet, confirmed, counts):
     f.expect(not lost, f"durable: the confirmed notes {sorted(lost)} are gone")
     by_scan, by_index = tablet.rows("SELECT count(mm), (SELECT count(*) FROM readings WHERE note > '') FROM readings")[0]
     f.expect(by_scan == by_index and by_scan in counts, f"whole: {by_scan} rows and {by_index} index entries, where {counts} would be right")
+
+
+def merge_on_slow_flash(f, rows, fsync_ms):
+    """Gives the table files that the merge has added, and how long each commit beside it took."""
+    depot, tablet = f.pair(*SCHEMA)
+    disk = Disk(build_library(f.dir), tablet.dir)
+    tablet.stop()
+    disk.delay_fsyncs(fsync_ms)
+    tablet.env = disk.env
+    tablet.start().cut()
+    depot.run([insert(1, rows)])
+    noter, before = Noter(tablet, 0), set(tables(tablet))
+    tablet.heal()
+    f.require(until(lambda: tablet.one("SELECT max(id) FROM readings") == rows, 60), "set-up: the rows have not come")
+    added = set(tables(tablet)) - before
+    expect_all_or_none(f, tablet, noter.confirmed(), [rows])
+    return added, noter.times
+
+
+@case("promise", "REST-14")
+def modest_merge_on_slow_flash_lands_with_one_write_to_the_log(f):
+    """That takes two fsyncs under the commit lock, and files would take seven or more."""
+    added, _ = merge_on_slow_flash(f, 8_000, 15)
+    f.expect(not added, f"few-fsyncs: the merge has added the tables {sorted(added)}")
+
+
+@expected_failure
+@by_hand("it times commits, so it needs a quiet machine")
+@case("promise", "REST-14")
+def commit_beside_a_large_merge_waits_for_no_more_than_five_fsyncs(f):
+    """That is the lab's target of 160 ms, on a disk that is five times slower still."""
+    _, times = merge_on_slow_flash(f, 40_000, 150)
+    f.expect(max(times) < 0.8, f"no-stall: a commit took {max(times):.2f} s")
 
 
 @case("held", "REST-14")
