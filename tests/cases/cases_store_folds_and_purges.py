@@ -1,7 +1,7 @@
 """What a fold announces, and what `VACUUM FULL` leaves."""
 import time
 
-from rig import case, connect, expected_failure, until
+from rig import case, connect, until
 from steps_store import READINGS, insert, log
 
 
