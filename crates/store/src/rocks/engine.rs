@@ -33,6 +33,7 @@ use crate::rocks::loose_filter::{LooseChanges, LooseFilters};
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
 use crate::rocks::parking::Parking;
+use crate::rocks::slow_syncs::SlowSyncs;
 use crate::rocks::table_file::{Gap, TableFile};
 use crate::rocks::tuning::{
     Metadata, Pace, Room, caches, engine_options, file_bytes_for, table_options,
@@ -60,6 +61,8 @@ const IDLE_COMPACTION_MAX: Duration = Duration::from_millis(100);
 const WATERMARK_PATIENCE: Duration = Duration::from_secs(10);
 /// The disk's room is looked at once in this many writes to the log.
 const ROOM_LOOK_INTERVAL: u64 = 64;
+/// See [`Engine::flush_ahead`].
+const FLUSHES_AHEAD_MAX: usize = 3;
 
 /// An open database.
 pub(crate) struct Database {
@@ -118,6 +121,7 @@ pub(crate) struct Engine {
     /// What every write fails with, once one is in the database and not in the watermark.
     unconfirmed: OnceLock<Error>,
     wal_padding: Mutex<WalPadding>,
+    pub(crate) slow_syncs: SlowSyncs,
     /// How many writes the log has ever had. It changes only while `wal_padding` is locked.
     logged_writes: AtomicU64,
     /// See [`Options::compacts`].
@@ -280,6 +284,7 @@ impl Engine {
             watermark,
             unconfirmed: OnceLock::new(),
             wal_padding,
+            slow_syncs: SlowSyncs::default(),
             logged_writes: AtomicU64::new(logged_writes),
             compacts,
             is_cramped: AtomicBool::new(is_cramped),
@@ -407,7 +412,9 @@ impl Engine {
             .lock()
             .copy_write(number, writes.batch.data());
         wal_padding.prepare(self.db.path(), bytes);
+        let began = Instant::now();
         let written = self.change(|db| db.write_opt(writes.batch, &synced()));
+        self.slow_syncs.note(bytes, began.elapsed());
         self.pages.note_keys(&writes.changed);
         self.loose_filters.note(&writes.filtered);
         let mut copied = copying.map(|sync| sync?.finish());
@@ -502,7 +509,8 @@ impl Engine {
         self.watermark
             .lock()
             .begin_ingestion(&mut self.own_heads.lock(), end_of_new_files);
-        let ingested = self.change(|db| db.ingest_external_file_opts(&options, paths));
+        let ingest = || self.change(|db| db.ingest_external_file_opts(&options, paths));
+        let ingested = self.sync_new_log_during(ingest);
         self.pages
             .note_ranges(files.iter().map(|file| &file.changed));
         for file in files {
@@ -515,6 +523,32 @@ impl Engine {
         }
         self.confirm(|watermark, note| watermark.confirm_ingestion(note, end_of_new_files))?;
         self.look_at_room();
+        Ok(())
+    }
+
+    /// The first write to a new log must also sync the directory. On a slow disk this has that done during `work`.
+    fn sync_new_log_during<T>(&self, work: impl FnOnce() -> T) -> T {
+        std::thread::scope(|scope| {
+            if self.slow_syncs.are_usual() {
+                // If this fails, RocksDB has the next write try again, or refuses it.
+                let thread = std::thread::Builder::new().name("fsync".into());
+                _ = thread.spawn_scoped(scope, || self.db.flush_wal(true));
+            }
+            work()
+        })
+    }
+
+    /// Flushes before an ingestion takes the commit lock. One write that comes meanwhile means another flush under that lock. So
+    /// on a slow disk it tries again, unless writes leave no gaps.
+    pub(crate) fn flush_ahead(&self) -> Result<()> {
+        for _ in 0..FLUSHES_AHEAD_MAX {
+            let before = self.logged_writes.load(Ordering::Relaxed);
+            self.flush()?;
+            let has_gaps = self.logged_writes.load(Ordering::Relaxed) <= before + 2;
+            if !(self.slow_syncs.are_usual() && has_gaps && self.logged_sequence().is_some()) {
+                break;
+            }
+        }
         Ok(())
     }
 
@@ -594,13 +628,7 @@ impl Engine {
         if self.read_only.is_some() {
             return;
         }
-        let bytes = file_bytes_for(room.used);
-        if self.file_bytes.fetch_max(bytes, Ordering::Relaxed) < bytes {
-            // This fails only on a bad disk.
-            _ = self
-                .db
-                .set_options(&[("target_file_size_base", &bytes.to_string())]);
-        }
+        self.fit_files_to(room.used);
         // Whoever has the lock is waiting for the disk, and a commit should not. There will be another look.
         let Some(pace) = self.pace.try_lock() else {
             return;
@@ -609,6 +637,24 @@ impl Engine {
         let is_news = self.is_cramped.swap(is_cramped, Ordering::Relaxed) != is_cramped;
         if is_news || self.is_pace_overdue.load(Ordering::Relaxed) {
             self.apply_pace(*pace);
+        }
+    }
+
+    fn fit_files_to(&self, used: u64) {
+        let bytes = file_bytes_for(used);
+        if self.file_bytes.fetch_max(bytes, Ordering::Relaxed) < bytes {
+            // This fails only on a bad disk.
+            _ = self
+                .db
+                .set_options(&[("target_file_size_base", &bytes.to_string())]);
+        }
+    }
+
+    /// Takes in that `files` will soon be ingested. If that changes an option, its fsyncs are then not made under the commit lock.
+    pub(crate) fn expect_files(&self, files: &[WrittenFile]) {
+        if self.read_only.is_none() {
+            let added = bytes_in(files.iter().map(|file| file.path.to_path_buf()));
+            self.fit_files_to(room_for(self.db.path()).used + added);
         }
     }
 
