@@ -164,7 +164,7 @@ def tablet_revokes_from_its_own_role_after_a_grant_to_the_fleets(f):
     revoke_on_a_tablet(f, False)
 
 
-@case("hole", "WARD-3")
+@case("held", "WARD-3")
 def tablet_of_the_previous_release_follows_a_beaten_grant_a_new_one_and_its_revocation(f):
     grant = "GRANT SELECT (note) ON jobs TO ann"
     office, second, tablet = apart(f, [], ["REVOKE SELECT ON jobs FROM ann"], [grant], previous=True)
