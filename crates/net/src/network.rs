@@ -17,6 +17,7 @@ use tokio::sync::watch;
 
 use crate::error::Trouble;
 use crate::fleet::{collection, mutual_mending, office, retirement, safety};
+use crate::gathering::Gathering;
 use crate::node::Node;
 use crate::peer::connection::Connection;
 use crate::peer::table::Callee;
@@ -46,14 +47,15 @@ struct Runtimes {
     packets: Runtime,
 }
 
-fn runtime(name: &str, workers: usize) -> std::io::Result<Runtime> {
-    Builder::new_multi_thread()
+fn runtime(name: &str, workers: usize) -> Builder {
+    let mut builder = Builder::new_multi_thread();
+    builder
         .worker_threads(workers.max(1))
         .thread_keep_alive(Duration::from_secs(3))
         .thread_name(name)
         .thread_stack_size(siding_store::STACK_BYTES)
-        .enable_all()
-        .build()
+        .enable_all();
+    builder
 }
 
 /// A node whose TCP port is taken goes on with UDP alone. The port may well be meant for another
@@ -110,16 +112,20 @@ impl Network {
         } else {
             1
         };
+        let gathering = Arc::new(Gathering::default());
+        let resting = gathering.clone();
         let runtimes = Runtimes {
-            sessions: runtime("net", workers.min(8))?,
-            packets: runtime("packets", workers.min(2))?,
+            sessions: runtime("net", workers.min(8)).build()?,
+            packets: runtime("packets", workers.min(2))
+                .on_thread_park(move || resting.rest())
+                .build()?,
         };
         let collection_interval = config.collection_interval;
         let (proxy, most_tcp_callers) = (config.proxy.clone(), config.most_tcp_callers);
         let discovering_at = local_address.filter(|_| config.discover);
         let advertised = config.advertise.clone();
         let packets = runtimes.packets.handle().clone();
-        let node = Arc::new(Node::open(store, config, packets)?);
+        let node = Arc::new(Node::open(store, config, packets, gathering)?);
         node.pause_routers();
         if let Err(error) = node.clerk.remove_unfinished() {
             tracing::warn!(%error, hint = "it is tried again at the next start", "could not remove unfinished strict copies");
@@ -265,6 +271,7 @@ impl Network {
             let keys = newcomers.iter().map(|(key, _)| **key).collect();
             node.membership.roster().require_one_key(name, keys)?;
         }
+        let is_over = || node.is_stopping.load(Ordering::Relaxed) || is_cancelled();
         let mut _turn = None;
         if last == LastFullDepot::Keep && node.authority.may_revoke(node.id) {
             let roster = node.membership.roster();
@@ -278,8 +285,14 @@ impl Network {
             if named.iter().any(|it| node.holds_everything(*it)) {
                 last.check((&roster, node.id), &named)?;
             }
-            let is_over = || node.is_stopping.load(Ordering::Relaxed) || is_cancelled();
             _turn = retirement::require_words(node, name, &named, &is_over)?;
+        } else if remains == Remains::Wipe
+            && node.authority.may_revoke(node.id)
+            && node.holds_everything(node.id)
+        {
+            let mut named = node.membership.roster().named(name).unwrap_or_default();
+            named.remove(&node.id);
+            retirement::halt(node, &named, &is_over);
         }
         // A depot's invites, and the guard for the last full one, go by the roster alone.
         let named = node.membership.roster().named(name).unwrap_or_default();

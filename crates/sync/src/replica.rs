@@ -59,6 +59,8 @@ use crate::staging::transfer::{Blocker, Transfer, TransferId, TransferState};
 use crate::staging::view::InboxView;
 
 const HIDING_PAUSE: Duration = Duration::from_secs(2);
+/// A few times the bytes that an ordinary row takes while it is merged.
+const ROOM_FOR_EACH_ROW: u64 = 1024;
 
 /// The node's side of sync.
 pub struct Replica {
@@ -91,6 +93,7 @@ pub struct Replica {
     config: Config,
     is_alone: AtomicBool,
     is_rush: AtomicBool,
+    is_behind: AtomicBool,
     /// How many large frames it is encoding, if it is a tablet.
     encodings: AtomicUsize,
     /// Whether a quarter of a portion was ready, when the transfers were last judged.
@@ -184,6 +187,7 @@ impl Replica {
             rows_encoded: AtomicU64::new(0),
             is_alone: AtomicBool::new(false),
             is_rush: AtomicBool::new(false),
+            is_behind: AtomicBool::new(false),
             encodings: AtomicUsize::new(0),
             has_backlog: AtomicBool::new(false),
             store,
@@ -243,6 +247,15 @@ impl Replica {
         tracing::debug!(is_rush, "the queue for decoding has changed");
     }
 
+    /// Says whether large frames take all of this tablet's processor time. While they do, it begins no large merge.
+    pub fn set_behind(&self, is_behind: bool) {
+        if self.is_behind.swap(is_behind, Ordering::Relaxed) && !is_behind {
+            self.inbox.lock().mark_changed();
+            (self.wake)();
+        }
+        tracing::debug!(is_behind, "the time left for merges has changed");
+    }
+
     /// Runs `encode`, which makes a large frame. A tablet begins no large merge meanwhile.
     pub(crate) fn ahead_of_merges<T>(&self, encode: impl FnOnce() -> T) -> T {
         if self.authority.role(&self.store.node()).is_depot() {
@@ -257,8 +270,16 @@ impl Replica {
         outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
-    fn load(&self) -> Load {
-        if self.encodings.load(Ordering::Relaxed) > 0 {
+    /// With so many `rows` ready to merge.
+    fn load(&self, rows: u64) -> Load {
+        // One large merge must not fail on a disk that has room for several smaller ones.
+        let has_room = || {
+            let free = siding_store::free_bytes(&self.config.staging_directory);
+            free.is_none_or(|free| rows < free / ROOM_FOR_EACH_ROW)
+        };
+        if self.is_behind.load(Ordering::Relaxed) && has_room() {
+            Load::Behind
+        } else if self.encodings.load(Ordering::Relaxed) > 0 {
             Load::Sending
         } else if self.is_rush.load(Ordering::Relaxed) {
             Load::Rush
@@ -321,7 +342,7 @@ impl Replica {
         if let Some(staying) = due.put_off
             && let ScopeSet::Only(shown) = self.store.snapshot().shown_scopes()
         {
-            schedule.to_hide.extend(&staying & &shown);
+            schedule.to_hide.extend(&staying & &*shown);
         }
         if self
             .receipts
@@ -446,7 +467,8 @@ impl Replica {
         let mut has_new_relays = false;
         if !self.is_alone() && ready.scopes == *judge.held_scopes() {
             let mut relays = self.relays.lock();
-            has_new_relays = relays.review((&view, &ready), authority, staging, now)?;
+            has_new_relays =
+                relays.review((&view, &ready), (&self.store, authority), staging, now)?;
         }
         let role = authority.role(&self.store.node());
         let mut inbox = self.inbox.lock();
@@ -495,7 +517,11 @@ impl Replica {
         let small_rows = self.store.options().small_rows as u64;
         let scheduler = &mut schedule.scheduler;
         let limits = (small_rows, role.is_depot());
-        let arrivals = Arrivals::new(&view.transfers, self.load(), now);
+        let arrivals = Arrivals::new(
+            &view.transfers,
+            self.load(total_size(&ready.transfers)),
+            now,
+        );
         let ready = (ready, &arrivals);
         let Some((group, turn)) = scheduler.choose(&judge, ready, &self.config, limits)? else {
             return Ok(None);

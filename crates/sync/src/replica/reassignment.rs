@@ -69,13 +69,24 @@ impl Replica {
         if !is_under_way {
             gives_way.store(false, Ordering::Relaxed);
             self.shortages.set_aside();
-        } else if !had_given_way {
+        } else if !had_given_way && self.shortages.has_fresh_lack_of_room() {
+            gives_way.store(true, Ordering::Relaxed);
+            self.ask_for_batches_again();
+        } else if self.shortages.forget_set_aside() {
             // What did not fit before the reassignment says nothing of the new scopes, so those get their try.
-            gives_way.store(self.shortages.has_fresh_failure(), Ordering::Relaxed);
-            // A node that waits for room hands nothing over.
-            self.shortages.forget();
             (self.wake)();
         }
+    }
+
+    /// Lets every peer whose batch has not fitted send again at once.
+    pub fn ask_for_batches_again(&self) {
+        self.shortages.forget();
+        (self.wake)();
+    }
+
+    /// Whether some peer's batch has found the disk full since then, and none of its later ones has fitted.
+    pub fn has_found_disk_full(&self) -> bool {
+        self.shortages.was_any_full()
     }
 
     /// Those of the scopes `to_hide` that are periods of a tablet's own regions, while it holds a batch back.
@@ -128,20 +139,19 @@ impl Replica {
 
     fn replaced_scopes(&self, snapshot: &Snapshot) -> BTreeSet<ScopeId> {
         let own = self.store.node();
-        let ScopeSet::Only(mut shown) = snapshot.shown_scopes() else {
+        let ScopeSet::Only(shown) = snapshot.shown_scopes() else {
             return BTreeSet::new();
         };
         let Some(ScopeSet::Only(due)) = self.authority.rights(&own).map(|it| it.read) else {
             return BTreeSet::new();
         };
-        if due.is_subset(&shown)
+        if shown.includes(&due)
             || self.authority.role(&own) != NodeRole::Tablet
             || self.reassignment.may_be_torn()
         {
             return BTreeSet::new();
         }
-        shown.retain(|scope| !due.contains(scope));
-        shown
+        shown.minus(&due).to_set()
     }
 
     /// The scopes that this node must hand over and does not hold, since only a stranded batch has rows of them.

@@ -110,13 +110,13 @@ impl Permissions {
             .intersection(&ours.write)
             .intersection(&theirs.write);
         let peer_may_go_back = authority.may_go_back(peer);
-        let outgoing = ScopeSet::Only(replica.outgoing_scopes(&snapshot));
+        let outgoing = ScopeSet::only(replica.outgoing_scopes(&snapshot));
         let mut keep = ours
             .read
             .union(&outgoing)
-            .union(&ScopeSet::Only(authority.scopes_to_keep()));
+            .union(&ScopeSet::only(authority.scopes_to_keep()));
         if !is_peer_trusted {
-            keep = keep.union(&ScopeSet::Only(hidden.clone()));
+            keep = keep.union(&ScopeSet::Only(hidden.into()));
         }
         let may_hand_over =
             !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
@@ -553,7 +553,8 @@ impl Round {
                 permissions,
                 ..
             } = &self.setting;
-            if permissions.may_hand_over && has_room && self.setting.has_room {
+            let may_drop = || self.setting.has_room || replica.shortages.may_make_room_with(peer);
+            if permissions.may_hand_over && has_room && may_drop() {
                 self.hand_over = HandOver::plan(
                     &opening.compared,
                     &opening.peer_applies,
@@ -853,7 +854,7 @@ impl Round {
             let will_go = is_handing_over && sender.scopes.contains(*scope);
             !permissions.reads.contains(*scope) && !will_go && !outgoing.contains(scope)
         });
-        replica.hide_scopes(lost);
+        replica.hide_scopes(lost.to_set());
     }
 
     /// It stays so until dropping or hiding the scopes ends the round, unless the drop has to wait for another depot.
@@ -874,10 +875,26 @@ impl Round {
         self.setting.follows && self.sender.as_ref().is_none_or(Sender::is_live)
     }
 
+    pub(crate) fn oldest_snapshot(&self) -> Option<u64> {
+        let compared = self.comparison.iter().map(|it| &it.set().shared.snapshot);
+        let delivered = self.hand_over.iter().map(|it| &it.delivered);
+        let sequences = compared.chain(delivered).map(Snapshot::sequence);
+        let sent = self.sender.as_ref().and_then(Sender::oldest_snapshot);
+        sequences.chain(sent).min()
+    }
+
     /// Whether a new round would lose nothing that is on its way.
     pub(crate) fn is_idle(&self) -> bool {
         (self.receiver.is_idle() || !self.setting.has_room)
             && self.sender.as_ref().is_some_and(Sender::is_idle)
+            && !self.audit.is_repairing()
+    }
+
+    /// Whether both sides' batches have crossed, and wait for nothing but their merges.
+    pub(crate) fn is_only_merging(&self) -> bool {
+        self.receiver.has_all_arrived()
+            && !self.receiver.is_fetching_blobs()
+            && self.sender.as_ref().is_some_and(Sender::has_all_gone)
             && !self.audit.is_repairing()
     }
 

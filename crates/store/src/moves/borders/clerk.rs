@@ -2,7 +2,8 @@
 //!
 //! A record names no position, so it never calls for another, and nodes that exchange records come to rest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use parking_lot::Mutex;
 use siding_crdt::ids::digest;
@@ -10,7 +11,7 @@ use siding_crdt::version_vector::moves::{
     Awareness, Clearance, Departure, HandOver, Record, Route,
 };
 use siding_crdt::{
-    Dependency, Head, Moves, Origin, ScopeId, ScopeSet, Seq, VersionVector, WriterId,
+    Dependency, Head, Moves, Origin, ScopeId, ScopeList, ScopeSet, Seq, VersionVector, WriterId,
 };
 use siding_disk::{Error, Fetch, Result};
 
@@ -107,11 +108,11 @@ impl Change<'_> {
             }
         }
         if !findings.arrivals.0.is_empty() {
-            // This may be the first move.
-            borders.add_to_previews(&mut previews, &heads);
+            // This may be the first move out of a scope.
             for (origin, _) in findings.arrivals.0.keys() {
                 borders.preview_of(&mut previews, *origin);
             }
+            borders.add_to_previews(&mut previews, &heads);
             // What the writer has said of a scope must be put right even if no head names this write yet.
             for (_, home) in &findings.written {
                 let border = borders.by_origin.get(home);
@@ -144,6 +145,7 @@ impl Change<'_> {
             findings,
             records: VersionVector::new(),
             recent: None,
+            positions: HashMap::new(),
         };
         let mut hands_over_anew = false;
         if are_scopes_new {
@@ -153,11 +155,7 @@ impl Change<'_> {
                 }
             }
         }
-        let has_doubts = |it: &Preview| {
-            !it.border
-                .doubts(self.shown, Some(self.origin.node))
-                .is_empty()
-        };
+        let has_doubts = |it: &Preview| it.border.has_doubts(self.shown, self.origin.node);
         // Sync has waited for the clearances of what was announced.
         if is_swap && hands_over_anew && previews.values().any(has_doubts) {
             return Err(Error::BringsDoubt);
@@ -214,8 +212,8 @@ impl Change<'_> {
         })
     }
 
-    fn stored_position(&self, (scope, writer): Lane) -> Result<Seq> {
-        Ok(self.now.head(scope, writer)?.map_or(0, |it| it.position))
+    fn stored_position(&self, lane: Lane) -> Result<Seq> {
+        self.now.head_position(lane)
     }
 
     fn position(&self, lane: Lane) -> Result<Seq> {
@@ -252,9 +250,18 @@ struct Clerk<'a> {
     records: VersionVector,
     /// The lanes of each scope that were written last, once that has been asked.
     recent: Option<BTreeMap<ScopeId, Vec<WriterId>>>,
+    /// Those that have been looked up. Each of a border's destinations asks for the same ones.
+    positions: HashMap<Lane, Seq>,
 }
 
 impl Clerk<'_> {
+    fn position(&mut self, lane: Lane) -> Result<Seq> {
+        Ok(match self.positions.entry(lane) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => *new.insert(self.change.position(lane)?),
+        })
+    }
+
     /// Writes what one border lacks.
     fn keep(&mut self, preview: Preview) -> Result<()> {
         let Preview {
@@ -279,8 +286,8 @@ impl Clerk<'_> {
         for to in Vec::from_iter(border.destinations.keys().copied()) {
             let has_arrival = entered.contains(&to);
             if has_arrival || (shown.contains(to) && noticing.has_region_of(to)) {
-                let named = self.to_clear(&border, to)?;
-                if has_arrival || !border.uncleared(to, &named).is_empty() {
+                let named = self.clearable(&border, to)?;
+                if has_arrival || border.first_uncleared(to, &named).is_some() {
                     self.clear(&mut border, to, &named)?;
                 }
             }
@@ -336,16 +343,15 @@ impl Clerk<'_> {
         if !self.must_stay_whole {
             return Ok(());
         }
-        let doubts = border.doubts(self.change.shown, Some(self.change.origin.node));
-        for doubt in doubts {
-            if let Some(arrival) = doubt.arrival.filter(|it| it.scope == to) {
-                return Err(Error::FetchesRow(Box::new(Fetch {
-                    from: doubt.from,
-                    arrival,
-                    named: doubt.named,
-                    named_in: doubt.named_in,
-                })));
-            }
+        if let Some(doubt) = border.first_doubt_in(to, self.change.shown, self.change.origin.node)
+            && let Some(arrival) = doubt.arrival
+        {
+            return Err(Error::FetchesRow(Box::new(Fetch {
+                from: doubt.from,
+                arrival,
+                named: doubt.named,
+                named_in: doubt.named_in,
+            })));
         }
         Ok(())
     }
@@ -394,7 +400,7 @@ impl Clerk<'_> {
     }
 
     /// What a node that shows `to` may find named, as far as this node can clear it.
-    fn to_clear(&self, border: &Border, to: ScopeId) -> Result<Vec<(Naming, Seq)>> {
+    fn clearable(&mut self, border: &Border, to: ScopeId) -> Result<Vec<(Naming, Seq)>> {
         let readers = self.companions([to]);
         let matters = |naming: &Naming| {
             readers.has_region_of(naming.by)
@@ -413,7 +419,7 @@ impl Clerk<'_> {
                 // The node covers this, or it has been released.
                 position
             } else {
-                self.change.position(naming.lane)?
+                self.position(naming.lane)?
             };
             named.extend((covered > 0).then_some((naming, position.min(covered))));
         }
@@ -433,7 +439,7 @@ impl Clerk<'_> {
         }
         for (lane, position) in &mut cleared {
             let known = match lane.0 == from {
-                true => self.change.position(*lane)?,
+                true => self.position(*lane)?,
                 false => border.departures[lane],
             };
             *position = known.max(*position);
@@ -611,10 +617,10 @@ impl Clerk<'_> {
             ScopeSet::Only(own) => Some(own),
             ScopeSet::Everything => None,
         };
-        let mut companions = scopes.clone();
+        let mut companions = ScopeList::from(&scopes);
         for group in self.borders.groups.iter().flatten().chain(own) {
-            if scopes.iter().any(|it| it.kin_in(group).next().is_some()) {
-                companions.extend(group);
+            if scopes.iter().any(|it| group.has_kin_of(*it)) {
+                companions = companions.plus(group);
             }
         }
         ScopeSet::Only(companions)
