@@ -32,11 +32,13 @@ use crate::fleet::standing::Standing;
 use crate::greeting::Rejection;
 use crate::peer::backlogs::Backlogs;
 use crate::peer::connection::Connection;
+use crate::peer::diversions::WaitingRoom;
 use crate::peer::holders::Search;
 use crate::peer::partners::Candidate;
 use crate::peer::schedule::Schedule;
 use crate::peer::table::Peers;
 use crate::peer::tunnels::Tunnels;
+use crate::precedence::Precedence;
 use crate::signal::Signal;
 use crate::{Config, Error, Result, Strict, local};
 
@@ -133,8 +135,10 @@ pub(crate) struct Node {
     /// Turns at encoding and at decoding rows, so that a crowd of tablets does not become a crowd of threads.
     pub encoders: Semaphore,
     pub decoders: Arc<Decoders>,
+    pub precedence: Precedence,
     /// Turns at judging callers' hellos.
     pub admissions: Arc<Semaphore>,
+    pub waiting_room: WaitingRoom,
     /// Why this node can never join, once that is known.
     pub failed_join: watch::Sender<Option<String>>,
     /// Why this node cannot sync until it is restarted, if something that it needs has died.
@@ -247,7 +251,9 @@ impl Node {
             progress: Signal::default(),
             encoders: Semaphore::new(store.options().threads),
             decoders,
+            precedence: Precedence::default(),
             admissions: Arc::new(Semaphore::new(ADMISSIONS_MAX)),
+            waiting_room: WaitingRoom::new(store.options().cache_bytes),
             failed_join: watch::Sender::new(None),
             breakdown: watch::Sender::new(None),
             is_stopping: AtomicBool::new(false),
