@@ -10,6 +10,6 @@
 
 **Cost.** About 10 bytes for each strict commit, and 40 for each settled row whose scope has no head of that writer.
 
-**What is left.** A copy from a writer of 0.7.0, or on a peer of 0.7.0, still names the depot. So does a settled delete.
+**What is left.** A copy from a writer of 0.7.0, or on a peer of 0.7.0, still names the depot. The history names nobody for a settled delete, which leaves no row to have the list (`history_names_the_writer_of_a_settled_delete`, expected to fail).
 
 **Tests.** `--case YARD-9`: `drop_keeps_nothing_of_a_tablets_settled_transaction`. Controls: `drop_keeps_a_strict_transaction_that_its_tablet_has_delivered`.

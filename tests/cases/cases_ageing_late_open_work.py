@@ -165,3 +165,12 @@ def a_tablet_keeps_its_late_edits_of_aged_rows_until_they_are_safe(f):
 def a_tablet_shows_its_late_edits_of_aged_rows_until_they_are_safe(f):
     _, _, tablet, _ = delivers_late_edits_to_a_lone_depot(f)
     f.expect(answer(tablet, "SELECT note FROM defects WHERE id = 1") == [("late",)], "shown: the tablet hides the row")
+
+
+@case("held", "SEASON-104")
+def open_work_from_offline_keeps_the_aged_row_that_it_refers_to_while_the_head_office_is_down(f):
+    office, east, tablet, mate = go_away(f, [work(1)], ["INSERT INTO defects VALUES (5, 3, 1)", work(3)])
+    office.stop()
+    returns(f, tablet, keeps=[5])
+    for node in tablet, mate:
+        comes_to(f, "stays", node, "SELECT i.id FROM defects d LEFT JOIN inspections i ON i.id = d.inspection WHERE d.id = 5", [("1",)], 10)

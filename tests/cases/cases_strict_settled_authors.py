@@ -1,6 +1,6 @@
 """A transaction that `siding.settle` commits is still its writer's."""
 
-from rig import LAN, answer, case, until
+from rig import LAN, answer, case, expected_failure, until
 from steps_strict import commit_unconfirmed
 from steps_sync import DEFECTS, comes_to, founder
 
@@ -38,18 +38,32 @@ def drop_keeps_a_strict_transaction_that_its_tablet_has_delivered(f):
     drop_after_a_doubt(f, is_settled=False)
 
 
+def settle_after_its_loss(f, tablet, depot, sql):
+    name = commit_unconfirmed(f, tablet, depot, sql)
+    tablet.kill()
+    depot.rows("SELECT siding.revoke('tablet')")
+    f.require(until(lambda: answer(depot, f"SELECT siding.settle('{name}', true)") == [("t",)], 30, 0.5), "set-up: it was not settled")
+
+
 @case("wrong", "YARD-9")
 def settled_update_names_its_writer_on_every_node(f):
     depot = founder(f, *DEFECTS, "INSERT INTO defects VALUES (1, 1, 'sound')")
     tablet = f.add("tablet", [depot], (1,), flags=["--strict"])
     mate, other = f.add("mate", [depot], (1,)), f.add("other", [depot], (2,))
     f.settle()
-    name = commit_unconfirmed(f, tablet, depot, "UPDATE defects SET note = 'cracked'")
-    tablet.kill()
-    depot.rows("SELECT siding.revoke('tablet')")
-    f.require(until(lambda: answer(depot, f"SELECT siding.settle('{name}', true)") == [("t",)], 30, 0.5), "set-up: it was not settled")
+    settle_after_its_loss(f, tablet, depot, "UPDATE defects SET note = 'cracked'")
     for node in depot, mate:
         comes_to(f, "author", node, "SELECT note, _written_by FROM defects", [("cracked", "tablet")], 10)
     depot.rows("UPDATE defects SET region = 2")
     comes_to(f, "moved", other, "SELECT note FROM defects", [("cracked",)], 10)
     f.agree([depot, other], ["SELECT note, _written_by FROM defects"])
+
+
+@expected_failure
+@case("wrong", "YARD-9")
+def history_names_the_writer_of_a_settled_delete(f):
+    depot = founder(f, *DEFECTS, "INSERT INTO defects VALUES (1, 1, 'sound')")
+    tablet = f.add("tablet", [depot], (1,), flags=["--strict"])
+    f.settle()
+    settle_after_its_loss(f, tablet, depot, "DELETE FROM defects")
+    comes_to(f, "author", depot, "SELECT written_by FROM siding.history WHERE operation = 'delete'", [("tablet",)], 1)
