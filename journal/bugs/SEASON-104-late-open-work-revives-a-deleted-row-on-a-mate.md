@@ -8,4 +8,9 @@
 
 **Cause.** The tablet carries its open work with its stale copies of all that this refers to. The mate has dropped the old period with the delete. By reading, so it is for a row that the tablet has given a later time.
 
+**A failed attempt.** We had a tablet carry no row that it had not itself placed unheard, and the case passed. But an open defect from the field then lost the inspection that it refers to, on the tablet and on its mate, for as long as the head office was down
+(`open_work_from_offline_keeps_the_aged_row_that_it_refers_to_while_the_head_office_is_down`). That takes no delete and no broken call, so it is the worse bug, and the change was taken out. It is the same trade as in [EXCUSE-4](excuse-4-reopened-work-vanishes-from-its-tablet.md).
+
+Two ways out of it were not built. A regional depot, which has the deletes, could carry such rows while the tablet still shows the period. Or a tablet could remember the ids of the deleted rows in the periods that it drops.
+
 **Tests.** `--case SEASON-104`, which is expected to fail.
