@@ -206,7 +206,7 @@ impl Manifest {
                 if 2 * sent.len() > asked.len() + LEAST_SAVING =>
             {
                 self.is_inverted = true;
-                ScopeSet::Only(asked - &sent)
+                ScopeSet::Only(asked.minus(&sent))
             }
             (scopes, _) => scopes,
         });
@@ -218,7 +218,7 @@ impl Manifest {
             && let (Some(ScopeSet::Only(listed)), ScopeSet::Only(asked)) =
                 (&mut self.whole_in, asked_for)
         {
-            *listed = asked - listed;
+            *listed = asked.minus(listed);
         }
     }
 
@@ -381,8 +381,8 @@ impl Manifest {
         let part = match (flags >> 8, flags & 255) {
             (0, _) => Part::Whole,
             (4, low) if low & 1 == 1 => Part::Whole,
-            (1, 0) => Part::Promise,
-            (2, 0 | 64) => Part::Step,
+            (1, 0 | 8) => Part::Promise,
+            (2, 0 | 8 | 64) => Part::Step,
             _ => return Err(BAD),
         };
         let mut scopes = |flag: u64| {
