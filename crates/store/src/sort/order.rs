@@ -58,18 +58,7 @@ pub(super) fn visit_sorted(
         u32::try_from(buffer.len()).is_ok(),
         "no row comes near 4 GB"
     );
-    let (mut stems, mut start) = (HashMap::<_, Vec<Slot>>::default(), 0);
-    while start < buffer.len() {
-        let (key, end) = entry_at(buffer, start);
-        let depth = stem_len(key).clamp(1, STEM_BYTES_MAX).min(key.len());
-        let slots = stems.entry((abbreviate_long(&key[..depth]), depth));
-        slots.or_default().push(Slot::new(key, depth, start));
-        start = end;
-    }
-    let mut stems = Vec::from_iter(stems);
-    stems.sort_unstable_by_key(|(stem, _)| *stem);
-
-    for ((_, depth), mut slots) in stems {
+    for (depth, mut slots) in deal(buffer, stem_len) {
         slots.sort_unstable();
         let mut rest = &mut slots[..];
         while let Some(last) = rest.iter().take(FETCHED_AT_ONCE).next_back() {
@@ -77,16 +66,57 @@ pub(super) fn visit_sorted(
             let tied = rest[least..].iter().take_while(|it| it.ties_with(last));
             let some;
             (some, rest) = rest.split_at_mut(least + tied.count());
-            for offset in [0, FETCHED_BYTES - 1] {
-                fetch(some.iter().filter_map(|it| buffer.get(it.start() + offset)));
+            // Very many ties would have left the cache again by their turn.
+            let are_many = some.len() > 4 * FETCHED_AT_ONCE;
+            if !are_many {
+                fetch_entries(some, buffer);
             }
             settle_ties(some, buffer, depth + Slot::KEY_BYTES);
-            for slot in some {
-                visit(slot.start()..entry_at(buffer, slot.start()).1)?;
+            for slots in some.chunks(FETCHED_AT_ONCE) {
+                if are_many {
+                    fetch_entries(slots, buffer);
+                }
+                for slot in slots {
+                    visit(slot.start()..entry_at(buffer, slot.start()).1)?;
+                }
             }
         }
     }
     Ok(())
+}
+
+/// The slots of each stem in the order of the stems, each with the stem's length.
+fn deal(buffer: &[u8], stem_len: StemLen) -> impl Iterator<Item = (usize, Vec<Slot>)> {
+    let stem_of = |key: &[u8]| {
+        let depth = stem_len(key).clamp(1, STEM_BYTES_MAX).min(key.len());
+        (abbreviate_long(&key[..depth]), depth)
+    };
+    let mut stems = HashMap::<_, Vec<Slot>>::default();
+    let (mut stem, mut slots, mut start) = (None, &mut Vec::new(), 0);
+    while start < buffer.len() {
+        let (key, end) = entry_at(buffer, start);
+        let own @ (_, depth) = stem_of(key);
+        // An index that is being built has only one.
+        if stem.replace(own) != Some(own) {
+            slots = stems.entry(own).or_default();
+        }
+        slots.push(Slot::new(key, depth, start));
+        start = end;
+    }
+    let mut stems = Vec::from_iter(stems);
+    stems.sort_unstable_by_key(|(stem, _)| *stem);
+    stems.into_iter().map(|((_, depth), slots)| (depth, slots))
+}
+
+#[inline]
+fn fetch_entries(slots: &[Slot], buffer: &[u8]) {
+    for offset in [0, FETCHED_BYTES - 1] {
+        fetch(
+            slots
+                .iter()
+                .filter_map(|it| buffer.get(it.start() + offset)),
+        );
+    }
 }
 
 /// Completes the order of sorted `slots`, which stand for their keys up to `depth`.

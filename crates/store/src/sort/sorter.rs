@@ -161,6 +161,27 @@ mod tests {
     use super::*;
     use crate::sort::run::{Merge, split_keys};
 
+    #[test]
+    fn thousands_of_keys_that_begin_alike_come_back_in_order() {
+        let folder = tempfile::tempdir().unwrap();
+        let scratch = Scratch::new(folder.path().to_owned(), 100_000);
+        let (mut sorter, mut expected) = (Sorter::new(&scratch, 200_000), BTreeMap::new());
+        for number in 0..9000u32 {
+            let key = [&[7; 40][..], &(number * 7919 % 2503).to_be_bytes()].concat();
+            sorter.put(&key, &number.to_be_bytes());
+            expected.insert(key, number.to_be_bytes());
+        }
+        let runs = sorter.finish().unwrap();
+        let mut merge = Merge::new(&runs, &[], None).unwrap();
+        for (key, value) in &expected {
+            assert_eq!(
+                merge.next_latest().unwrap(),
+                Some((&key[..], Some(&value[..])))
+            );
+        }
+        assert!(merge.peek().is_none());
+    }
+
     proptest! {
         #[test]
         fn the_last_value_of_each_key_comes_back_in_order(
