@@ -33,6 +33,7 @@ In a profile, the functions that the fixes added to a merge come to under 0.1%.
 
 In `week-end --stall --weak --regions 1 --table-scale 0.05 --seed 11`, old and new tablets ran in pairs on the same two cores. The first tablet also commits, so its pair is left out.
 Eight tablets and the depot had only four cores, so the times until visible say nothing. Every row was right in the second run, and the first was not checked.
+That build still had the changes in the last line of [what lost](#what-lost), and lacked the last ones to the sort.
 
 | CPU until visible, s | old | new | page faults, thousands |
 | --- | --- | --- | --- |
@@ -82,7 +83,7 @@ These are shares of the crowded set's merge, after the changes:
 | Looking the old rows up | 7 |
 | Reading the staged changes | 4 |
 
-No function but `memmove` has 4%, and each trial above that took a stage away gained less than its share. Half would take rows that are never made into documents, and index entries
+No function but `memmove` has 4%, and each trial above that took a stage away gained no more than its share. Half would take rows that are never made into documents, and index entries
 and items that never go through RocksDB. [The study](segments.md) reached 4.5 µs with both, in another format.
 
 Not tried: a copy of BLAKE3's compression function for sixteen last blocks at once, which the profile puts at 2.5%. Nor was keeping all freed memory for as long as a resync lasts.
