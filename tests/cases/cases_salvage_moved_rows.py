@@ -268,6 +268,8 @@ def revoke_the_author_of_lost_writes(f, is_lane_known):
     if is_lane_known:
         author.rows(insert(-ROWS, -1))
         author.rows("DELETE FROM readings")
+        f.settle()
+        damaged.rows("VACUUM FULL")  # Or the deleted rows' segment may be the largest, which is the one that gets spoilt.
     f.settle()
     office.stop()
     author.rows(insert(1, ROWS))
