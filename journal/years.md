@@ -18,7 +18,7 @@ The script now restarts its tablets daily, and keeps one table for a year and on
 - **Backdating** adds records for each pair of periods ([SEASON-103](bugs/SEASON-103-backdated-and-moved-rows-cost-more-each-week.md)).
 
 Both runs were made before two changes that their profiles led to. With backdating, 49% of the two depots' CPU went on deciding which clearances to write, and most of that on decoding whole heads for their positions, again for each destination.
-Without, 38% went on enquiries, whose every lane was read again after each change. A position is now read by itself, and an enquiry's lanes only in the scopes whose heads have changed.
+Without, 38% went on enquiries, whose every lane was read again after each change. A position is now read by itself, and an enquiry's lanes only in the scopes whose heads have changed. With backdating, weeks 13 to 16 then took the regional depot 3.6 s in place of 7.5, and the head office 2.6 in place of 4.2, in one run each.
 
 ## With rules of three weeks
 
