@@ -61,8 +61,8 @@ pub(crate) struct Relay {
     /// spans say.
     pub sequence: u64,
     pub conditions: Vec<Dependency>,
-    /// If no cut had that snapshot when the relay was made: the last cut, and the heads that had moved since. These do as well. The next
-    /// cut may be that of the relay's own merge, and so have its rows.
+    /// If it was passed on, and no cut had that snapshot: the last cut, and the heads that had moved since. These do as well. Its footing
+    /// is later than its author's promise, so the next cut may be that of its own merge, and have its rows.
     pub last_cut: Option<(u64, Vec<Dependency>)>,
     /// The ordinary large values that it refers to. A peer can fetch them only once they are in the store.
     pub blobs: Vec<BlobId>,
@@ -240,7 +240,9 @@ impl Relays {
             scopes: ScopeSet::only(spans.iter().map(|span| span.lane.0)),
             sequence: footing.sequence,
             conditions,
-            last_cut: beyond_last_cut(store, snapshot, footing.sequence),
+            last_cut: (transfer.manifest.is_passed_on())
+                .then(|| beyond_last_cut(store, snapshot, footing.sequence))
+                .flatten(),
             blobs: requirements.blobs.iter().flat_map(|it| it.ids()).collect(),
             has_moves: has_moves(transfer),
             items: transfer.items,
