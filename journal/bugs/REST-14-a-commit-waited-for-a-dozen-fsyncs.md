@@ -29,6 +29,9 @@ The order of the ingestion, the renaming of segments and the watermark is as it 
 
 No commit happened to spoil the flush of those larger merges before, so the run does not show what the third change gains. An [earlier trial](../first-copies.md) of it gained nothing.
 
+In `return --weak --fsync-ms 30 --scale 0.25 --table-scale 0.03`, two runs each in turn on a shared machine, the slowest commit took 610 and 301 ms before,
+and 325 and 258 after. The later program had other changes to merging too.
+
 **Cost.** On a slow disk, a modest merge is written twice, and a large one may make two more flushes.
 
 **What is left.** A larger merge holds the lock for seven fsyncs: the last file, RocksDB's reserving of numbers, each of two files again, the directory, the edit and
