@@ -21,7 +21,10 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [What a resync costs besides storing rows](merge-flat.md)
 - [What a tablet spends outside the merge](wire-cpu.md)
 - [Counting a merge's work](merge-work.md)
+- [A merge and the processor's caches](merge-caches.md)
+- [A weak tablet decodes first](decoding-first.md)
 - [Small commits](small-commits.md)
+- [What is done under the commit lock](commit-lock.md)
 - [One large COPY, and enrolment](copy.md)
 - [First copies, and a merge's fsyncs](first-copies.md)
 
@@ -55,6 +58,7 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [Absence may hide, and only a witness may erase](witnesses.md)
 - [What a salvage lists, and when an entry goes](listed-losses.md)
 - [Syncing with a full disk](full-disk.md)
+- [Compaction in steps](compaction-in-steps.md)
 - [Which of RocksDB's errors promise that nothing was committed](rocksdb-errors.md)
 
 ## Sync
@@ -89,6 +93,7 @@ Models wrote all of it, and made the studies, reviews and second readings that i
 - [Passing a crew's work on as it came, and live commits](relays.md)
 - [What a depot does first when 75 tablets return](rush.md)
 - [What else a depot does while a crowd's rows wait](swamped.md)
+- [What a second depot costs](two-depots.md)
 - [A crew's links together](pools.md)
 - [Membership without agreement](membership.md)
 - [Monday for the whole fleet](monday.md), and [what grows with a fleet](growth.md)
