@@ -72,6 +72,27 @@ The author of each change made the repair in the last column. Nobody has read it
 | CREW-7's cases | They wait for the depot to have the photograph before the link is slowed. | As strict for that bug. They no longer meet a reassignment during a large upload. |
 | The runner of cases | It resets `SIGINT`. | As strict. |
 
+## A later reading, of da9a127d to 8d624e6f
+
+An independent model read these changes, and built and ran nothing. The first five are not as strict, and their repairs are still to be made.
+
+| Check | What changed | Verdict |
+| --- | --- | --- |
+| The simulation's `failing_over` | Three seeds in four run at the third level, with rushes, turns and diverted frames. | **Partly loose.** Its checks are the same, but CI runs the second level on 4 seeds, where it ran 14. Run all 14 at both levels. |
+| `node_notices_that_it_has_outgrown_its_disk_...` | It waits for "short of room", and then wants an update and no restart. | **Partly loose.** That warning comes once, at a milder shortage, and does not show that compaction has changed. Require that it is absent before the disk is filled, and assert the change to steps. |
+| The unit test of `calls_for_levels` | It went with its function. | **Rightly deleted, but not replaced.** No unit test pins `Room::is_cramped`, and the cases' databases are small. Assert both of its thresholds, and that 8.8 GB on 20 GB keep their tiers if that still holds. |
+| The sorter's property test | It has more keys and prefixes, and always has stems. | **Slightly loose.** `input/changes.rs` sorts without stems, which now has one fixed test with no deletes. Draw whether there are stems. |
+| CELL-5's sentence in `docs/migrations.md` | After a `USING` that cannot be repeated, only a dismissal ends an entry. | **A narrower promise,** for a sound reason. Its case is unchanged, and now expects what the manual denies. Have it assert that the entry outlasts the update, and that a dismissal ends it. |
+| `bulk_change_for_a_tablet` and `updates_of_other_regions` | No restart is excused, or counted as the expected failure. | Stricter, and as strict. |
+| LEFT-18's case in `cases_store_rewrites.py` | It looks for "restarting", which the node logs at every restart. | Stricter. It is still run by hand. |
+| `years.py`, its model and its work | Two tables are kept for years, and begin with their past. Times are edited, and a week has seven restarts. | Stricter. It also judges memory and refusals. Its figures of CPU do not compare with earlier runs. |
+| `revoke_the_author_of_lost_writes` | The control's mate runs `VACUUM FULL` first. | As strict. The office still knows the lane, and some rows must still be lost. |
+| `plain_rows.rs` | It shares two helpers, and calls `rows` in place of `encoded_insert`. | As strict. The same keys are compared. |
+| `tablet_of_the_previous_release_follows_a_beaten_grant_...` | It is labelled as a control. | As strict. It is new in this range, and its assertions are unchanged. |
+| The steps of PAWL-1, YARD-2, SHUNT-13 and TALLY-8, `power.py`, and sync's links and levels | They were split, or gained options. | As strict. Earlier callers do what they did. |
+| The unit tests of decoders and runs | They follow changed types. | As strict. |
+| The lab's benchmarks | A tablet has two cores even if the depots leave none. Hosts' tests of CPU are reported. | As strict. On such hosts, figures do not compare with earlier runs. |
+
 ## Checks that were loosened for 0.7.0
 
 | Id | The first reading | Now |
