@@ -155,9 +155,11 @@ def node_notices_that_it_has_outgrown_its_disk_while_it_compacts(f):
         (f.dir / "fault").touch()  # Before the start, so that no compaction has written anything that would count as the folder's.
         depot.start()
         f.require(not any([update(n) for n in range(10)]), "set-up: an update failed on a roomy disk")
+        f.require("now goes in steps" not in log(depot), "set-up: the disk was cramped from the first")
         (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - int(folder_mb(depot) * 2**20)))
         update(10)
         f.expect(until(lambda: "short of room" in log(depot), 60), "says so: the log has no warning")
+        f.expect(until(lambda: "now goes in steps" in log(depot), 60), "notices: it goes on compacting by tiers")
         f.expect(not update(11) and "restarting" not in log(depot), "stays-up: it restarts, or takes no update")
 
 

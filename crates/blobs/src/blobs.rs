@@ -161,6 +161,11 @@ impl Blobs {
         blobs
     }
 
+    /// Where they are kept. It may link to another disk.
+    pub fn folder(&self) -> &Path {
+        &self.root
+    }
+
     /// Says who gets the blobs that a read needs and this node lacks.
     pub fn set_fetcher(&self, fetcher: Arc<dyn BlobFetcher>) {
         *self.fetcher.write() = Some(fetcher);

@@ -203,16 +203,20 @@ fn run_own_fleet(options: &Options, seed: u64, folder: &Path, recorder: Recorder
 
 /// A value that has arrived for a batch which another then overtook waits a week for its row. So the
 /// clocks are put on by more than that, and then deleted photographs must go.
+///
+/// A depot of the previous release cannot say that it keeps no history, so the upgraded ones keep its files for the default 30 days.
 fn await_freeing(fleet: &Machines, clients: &Arc<Clients>, limit: Duration) -> Result<()> {
     if !fleet.style.collects_promptly {
         return Ok(());
     }
-    let eight_days = record::micros(Duration::from_secs(8 * 24 * 3600)) as i64;
+    let is_old = |node: usize| fleet.machines[node].lock().node.is_previous_release();
+    let is_depot = |node: &usize| fleet.members[*node].depots.is_empty();
+    let depots = Vec::from_iter((0..fleet.machines.len()).filter(is_depot).map(is_old));
+    let are_mixed = depots.contains(&true) && depots.contains(&false);
+    let days = if are_mixed { 31 } else { 8 };
+    let offset = record::micros(Duration::from_secs(days * 24 * 3600)) as i64;
     for machine in &fleet.machines {
-        machine
-            .lock()
-            .hardware
-            .set(Switch::ClockOffset, eight_days)?;
+        machine.lock().hardware.set(Switch::ClockOffset, offset)?;
     }
     clients.unless_stuck(2 * limit, move |clients| clients.await_freeing(limit));
     Ok(())

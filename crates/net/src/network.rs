@@ -293,6 +293,10 @@ impl Network {
             let mut named = node.membership.roster().named(name).unwrap_or_default();
             named.remove(&node.id);
             retirement::halt(node, &named, &is_over);
+            // A wait that was cut short must not hasten the wipe.
+            if is_over() {
+                return Err(siding_members::Error::AbsentDepot(name.to_owned()).into());
+            }
         }
         // A depot's invites, and the guard for the last full one, go by the roster alone.
         let named = node.membership.roster().named(name).unwrap_or_default();

@@ -254,7 +254,7 @@ fn stop_and_deliver(
     let safety = safety.content_with_one_copy();
     let (claim, began) = (Claim::of_node(node)?, Instant::now());
     loop {
-        let risk = safety.risk_to(&claim)?;
+        let risk = safety.risk_to_node(&claim)?;
         if risk.is_none() || began.elapsed() > CROSSING_PATIENCE || is_cancelled() {
             return Ok(risk);
         }

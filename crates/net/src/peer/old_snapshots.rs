@@ -46,7 +46,7 @@ pub(crate) async fn keep_bounded(node: Arc<Node>) {
 /// Tells whether it has ended any.
 fn end_costly(node: &Node) -> bool {
     let store = &node.store;
-    let Some(free) = siding_store::free_bytes(store.folder()) else {
+    let Some(free) = store.free_beside_rows() else {
         return false;
     };
     let all_kept = store.bytes_kept_since(0);

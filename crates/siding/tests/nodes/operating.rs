@@ -154,7 +154,17 @@ fn a_revoked_node_is_unhealthy_even_offline_until_it_joins_again() {
     for (name, scopes) in [("tablet", &["1"][..]), ("second", &[])] {
         let (mut node, link) = join(&fleet, name, name, &depot, scopes);
         assert_says(&page(&node, "/healthz"), "HTTP/1.1 200");
+        // A depot takes no write once it has heard, so its undelivered one is from before.
+        let (insert, is_depot) = ("INSERT INTO defects (region) VALUES (1)", scopes.is_empty());
+        if is_depot {
+            link.cut();
+            node.run(insert);
+        }
         depot.run(&format!("SELECT siding.revoke('{name}', force => true)"));
+        if is_depot {
+            node.restart().unwrap();
+            link.heal();
+        }
         node.eventually(
             "SELECT last_error LIKE '%revoked%' FROM siding.peers",
             &["t"],
@@ -162,7 +172,9 @@ fn a_revoked_node_is_unhealthy_even_offline_until_it_joins_again() {
         // The node lists the refusal first, and then judges what that means for itself.
         wait_until(|| page(&node, "/healthz").contains("HTTP/1.1 503"));
         assert_unhealthy(&node, "revoked");
-        node.run("INSERT INTO defects (region) VALUES (1)");
+        if !is_depot {
+            node.run(insert);
+        }
 
         link.cut();
         node.restart().unwrap();

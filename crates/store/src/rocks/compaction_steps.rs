@@ -1,7 +1,7 @@
 //! Compacting a few files at a time, while the disk is [cramped](crate::rocks::tuning::Room::is_cramped).
 //!
 //! RocksDB merges whole tiers, which can take room for a second copy of all its tables. Without that room its own compaction
-//! is off, and the steps are chosen here, each to fit in half of what is free. They leave tiers that RocksDB can go on from,
+//! is off, and the steps are chosen here, each to fit in half of what is free if one can. They leave tiers that RocksDB can go on from,
 //! so a running node changes between the two ways as often as it needs to. `journal/compaction-in-steps.md` has the reasons.
 //!
 //! Each file in level 0 is a tier, and can span all keys. Each other level is a tier whose files lie side by side.
@@ -18,8 +18,8 @@ use crate::rocks::health::RESERVED_BYTES;
 use crate::rocks::tuning::{LEVEL_0_FILES_DUE, file_bytes_for};
 
 const LAST_LEVEL: i32 = 6;
-/// What a deletion is taken to free, once it has met its key.
-const DELETED_BYTES: u64 = 32;
+/// The least that a deletion is taken to free, once it has met its key.
+const DELETED_BYTES_MIN: u64 = 32;
 /// No step rewrites more than this many times what it moves down.
 const FANOUT_MAX: u64 = 64;
 const PIECE_BYTES_MIN: u64 = 16 << 10;
@@ -48,10 +48,15 @@ fn bytes(files: &[LiveFile]) -> u64 {
     files.iter().map(|it| it.size as u64).sum()
 }
 
-/// About how much of the tiers below these `files` have made obsolete, at most.
-fn weight(files: &[LiveFile]) -> u64 {
-    let deletions: u64 = files.iter().map(|it| it.num_deletions).sum();
-    bytes(files) + deletions * DELETED_BYTES
+fn deletions(files: &[LiveFile]) -> u64 {
+    files.iter().map(|it| it.num_deletions).sum()
+}
+
+/// What a deletion is taken to free among these `files`: as much as their average key takes, since rows can be wide.
+fn deleted_bytes(files: &[LiveFile]) -> u64 {
+    let entries: u64 = files.iter().map(|it| it.num_entries).sum();
+    let average = bytes(files).checked_div(entries.saturating_sub(deletions(files)));
+    average.unwrap_or(0).max(DELETED_BYTES_MIN)
 }
 
 /// The files of `level` that share keys with `file`.
@@ -68,7 +73,10 @@ struct Tiers<'a> {
     /// The other levels that have files, from the top down.
     levels: Vec<&'a [LiveFile]>,
     file_bytes: u64,
+    deleted_bytes: u64,
     free: u64,
+    /// How much of that a step may take.
+    allowed: u64,
 }
 
 impl<'a> Tiers<'a> {
@@ -80,26 +88,41 @@ impl<'a> Tiers<'a> {
             levels: others.chunk_by(|a, b| a.level == b.level).collect(),
             // Smaller files make smaller steps, but each stays open.
             file_bytes: file_bytes_for(bytes(files)).min((free / 16).max(bytes(files) / 128)),
+            deleted_bytes: deleted_bytes(files),
             free,
+            // The other half is for what is written meanwhile.
+            allowed: free / 2,
         }
     }
 
-    /// The other half is for what is written meanwhile.
     fn fits(&self, bytes: u64) -> bool {
-        bytes <= self.free / 2
+        bytes <= self.allowed
+    }
+
+    /// About how much of the tiers below these `files` have made obsolete, at most.
+    fn weight(&self, files: &[LiveFile]) -> u64 {
+        bytes(files) + deletions(files) * self.deleted_bytes
     }
 
     /// The weight of all that lies above the lowest level.
     fn upper_weight(&self) -> u64 {
         let upper = self.levels.iter().rev().skip(1);
-        weight(self.level_0) + upper.map(|it| weight(it)).sum::<u64>()
+        self.weight(self.level_0) + upper.map(|it| self.weight(it)).sum::<u64>()
     }
 
     /// The next step. Level 0 may have one file less than `files_due`, and the upper tiers may weigh as much as `weight_max`.
-    fn step(&self, files_due: u64, weight_max: u64) -> Option<Step> {
+    fn step(mut self, files_due: u64, weight_max: u64) -> Option<Step> {
+        self.allowed_step(files_due, weight_max).or_else(|| {
+            // A large file can go only whole, and the room for it only shrinks while it is in the way.
+            self.allowed = self.free - self.free / 8;
+            self.allowed_step(files_due, weight_max)
+        })
+    }
+
+    fn allowed_step(&self, files_due: u64, weight_max: u64) -> Option<Step> {
         let is_heavy = self.upper_weight() > weight_max;
         let is_crowded = self.level_0.len() as u64 >= files_due;
-        let is_level_0_due = is_crowded || (is_heavy && weight(self.level_0) > weight_max / 2);
+        let is_level_0_due = is_crowded || (is_heavy && self.weight(self.level_0) > weight_max / 2);
         if is_level_0_due && let Some(step) = self.gather() {
             return Some(step);
         }
@@ -152,10 +175,11 @@ impl<'a> Tiers<'a> {
     /// Merges into the next level those files that cost the least for their weight.
     fn push_down(&self) -> Option<Step> {
         let fitting = self.upper_files().filter(|(files, _, under)| {
-            self.fits(bytes(files) + bytes(under)) && bytes(under) <= FANOUT_MAX * weight(files)
+            self.fits(bytes(files) + bytes(under))
+                && bytes(under) <= FANOUT_MAX * self.weight(files)
         });
-        let (files, level, under) =
-            fitting.min_by_key(|(files, _, under)| (bytes(under) << 10) / weight(files).max(1))?;
+        let (files, level, under) = fitting
+            .min_by_key(|(files, _, under)| (bytes(under) << 10) / self.weight(files).max(1))?;
         Some(Step::new(files.iter().chain(under), level, self.file_bytes))
     }
 
@@ -269,6 +293,14 @@ mod tests {
     fn a_file_that_lies_over_more_than_fits_is_cut_up() {
         let upper = [file(5, (0, 199), 3000)];
         assert_eq!(step(&upper, 8 * MB), Some(("5:0-199".into(), 5)));
-        assert_eq!(step(&upper, 4 * MB), None);
+        assert_eq!(step(&upper, 3 * MB), None);
+    }
+
+    #[test]
+    fn a_step_takes_over_half_of_the_room_only_if_no_other_can_be_taken() {
+        let upper = [file(0, (1, 199), 500), file(0, (0, 199), 5000)];
+        let expected = ("0:1-199 0:0-199".into(), 5);
+        assert_eq!(step(&upper, 8 * MB), Some(expected));
+        assert_eq!(step(&upper, 5 * MB), None);
     }
 }

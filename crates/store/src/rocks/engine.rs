@@ -635,6 +635,10 @@ impl Engine {
         };
         let is_cramped = room.is_cramped(self.table_bytes() + added, self.is_cramped());
         let is_news = self.is_cramped.swap(is_cramped, Ordering::Relaxed) != is_cramped;
+        if is_news {
+            let way = if is_cramped { "in steps" } else { "by tiers" };
+            tracing::info!(free_mb = room.free >> 20, "compaction now goes {way}");
+        }
         if is_news || self.is_pace_overdue.load(Ordering::Relaxed) {
             self.apply_pace(*pace);
         }

@@ -192,13 +192,15 @@ mod tests {
             memory in 0..200_000usize,
             parts in 1..5usize,
             in_order in 0..400usize,
+            has_stems in any::<bool>(),
         ) {
             let in_order = in_order.min(entries.len()) * (in_order % 2);
             entries[..in_order].sort_by(|one, other| one.0.cmp(&other.0));
             let folder = tempfile::tempdir().unwrap();
             let scratch = Scratch::new(folder.path().to_owned(), memory);
             let stem_len = |key: &[u8]| [2, 0, 1, 13][key.first().map_or(0, |it| *it % 4) as usize];
-            let mut sorter = Sorter::new(&scratch, budget).with_stems(stem_len);
+            let sorter = Sorter::new(&scratch, budget);
+            let mut sorter = if has_stems { sorter.with_stems(stem_len) } else { sorter };
             let mut expected = BTreeMap::new();
             for (suffix, len) in entries {
                 let key = [vec![7; prefix_len], suffix].concat();

@@ -35,7 +35,7 @@ impl Store {
         let may_work = *self.snapshot().holdings() != ScopeSet::Everything
             && !engine.health.is_damaged()
             && !self.is_merging_backlogs()
-            && !is_nearly_full(self.folder());
+            && !is_nearly_full(&self.shared.engine.folder.rows());
         if !may_work {
             return Ok(false);
         }

@@ -90,6 +90,11 @@ impl Store {
         free.saturating_sub(RESERVED_BYTES).min(largest_file)
     }
 
+    /// What is free on the disk of the database's files, which need not be that of the data folder.
+    pub fn free_beside_rows(&self) -> Option<u64> {
+        free_bytes(&self.shared.engine.folder.rows())
+    }
+
     /// The size of the database's files.
     pub fn bytes_on_disk(&self) -> u64 {
         room_for(&self.shared.engine.folder.rows()).used
@@ -182,9 +187,11 @@ impl Store {
 }
 
 impl Store {
-    /// Whether less than a twentieth of the disk is free, and less than a gigabyte, or few of its
+    /// Whether less than a twentieth of one of the node's disks is free, and less than a gigabyte, or few of its
     /// inodes are. What can wait should leave the rest to rows.
     pub fn is_nearly_full(&self) -> bool {
-        is_nearly_full(self.folder())
+        let rows = self.shared.engine.folder.rows();
+        let folders = [self.folder(), &rows, self.blobs().folder()];
+        folders.into_iter().any(is_nearly_full)
     }
 }

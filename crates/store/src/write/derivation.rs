@@ -73,8 +73,11 @@ impl Derivation {
 
     /// Of replaying it, as in `cost.rs`.
     pub(super) fn cost(&self) -> usize {
-        let notes = self.notes.routine.len() + self.notes.urgent.len();
-        self.entries.bytes.len() + self.entries.count * KEY_COST + notes
+        self.bytes() + self.entries.count * KEY_COST
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.entries.bytes.len() + self.notes.routine.len() + self.notes.urgent.len()
     }
 
     /// Does to `out` what the schema did.

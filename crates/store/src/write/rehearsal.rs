@@ -70,14 +70,22 @@ impl Rehearsal {
             _ => BTreeMap::new(),
         };
         let (mut rows, mut buffer) = (BTreeMap::new(), Vec::new());
-        let mut cost = round.cost();
+        let (mut cost, mut derived_bytes) = (round.cost(), 0);
         for (key, old, new) in round.into_changed_rows() {
             let derivation = match known.remove(&key) {
                 Some(known) if known.is_of(&old, &new) => known,
                 _ => Derivation::new(&**now.schema(), key, old, new, &mut buffer),
             };
             cost += derivation.cost();
-            if cost > COST_MAX {
+            derived_bytes += derivation.bytes();
+            // A merge has no medium size. One that leaves its group waits for a large merge, and all later ones wait with it.
+            if COST_MAX
+                < if terms.is_merge() {
+                    derived_bytes
+                } else {
+                    cost
+                }
+            {
                 return Ok(None);
             }
             rows.insert(key, derivation);

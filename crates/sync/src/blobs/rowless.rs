@@ -43,6 +43,17 @@ impl Rowless {
         records::read(snapshot, &records::key(ROWLESS, id))
     }
 
+    /// Has all that there are stay for no time of their own.
+    pub(super) fn end_all_lives(snapshot: &Snapshot, writes: &mut records::Writes) -> Result<()> {
+        for id in records::list(snapshot, ROWLESS)? {
+            if let Some(rowless) = Self::read(snapshot, id)? {
+                let since = None;
+                writes.put(records::key(ROWLESS, id), &Self { since, ..rowless });
+            }
+        }
+        Ok(())
+    }
+
     fn is_younger(&self, store: &Store, life: Duration) -> bool {
         let age = |since| Duration::from_micros((store.options().clock)().saturating_sub(since));
         self.since.is_some_and(|since| age(since) < life)
@@ -50,7 +61,7 @@ impl Rowless {
 
     /// Whether the file must still be kept.
     pub(super) fn is_needed(&self, store: &Store, snapshot: &Snapshot, id: BlobId) -> Result<bool> {
-        let for_others = OthersHistory::read(store, snapshot)?.map(|it| it.life(self.since));
+        let for_others = OthersHistory::read(store, snapshot)?.map(OthersHistory::life);
         let life = (DAY * store.options().history_days).max(for_others.unwrap_or_default());
         Ok(self.is_younger(store, life) || snapshot.history_refers_to(&id)?)
     }

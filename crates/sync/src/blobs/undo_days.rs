@@ -17,6 +17,7 @@ use siding_store::{ColumnId, Location, NodeId, Options, RowId, RowKey, Snapshot,
 use super::Exchange;
 use super::message::encode;
 use super::records::{self, OTHERS_HISTORY, Writes};
+use super::rowless::Rowless;
 use crate::error::Result;
 
 pub(super) const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -27,20 +28,20 @@ const DAYS: ColumnId = ColumnId(ColumnId::FIRST_USER.0 + 1);
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct OthersHistory {
     days: u32,
-    /// When this node began to keep no history, in microseconds since 1970. That is how deleted values are erased, so the files that
-    /// had no row by then are not kept for others either.
-    erased_at: Option<u64>,
+    /// Whether this node keeps no history. That is how deleted values are erased, so the files that had no row when it began to
+    /// keep none are not kept for others either.
+    has_erased: bool,
 }
 
 impl OthersHistory {
     pub(super) fn read(store: &Store, snapshot: &Snapshot) -> Result<Option<Self>> {
         let stored = records::read::<Self>(snapshot, OTHERS_HISTORY)?;
-        Ok(stored.filter(|it| it.erased_at.is_some() || store.options().history_days > 0))
+        Ok(stored.filter(|it| it.has_erased || store.options().history_days > 0))
     }
 
-    /// How long a file is kept that was taken at the time `since`.
-    pub(super) fn life(self, since: Option<u64>) -> Duration {
-        DAY * self.days * u32::from(since > self.erased_at)
+    /// How long a file is kept.
+    pub(super) fn life(self) -> Duration {
+        DAY * self.days
     }
 }
 
@@ -84,18 +85,16 @@ impl Exchange {
             }
             return writes.commit(store);
         }
-        let erased_at = match known {
-            _ if own_days > 0 => None,
-            Some(known) => known.erased_at,
-            None => {
-                self.catch_up()?;
-                let mut chores = self.chores.lock();
-                self.find_rowless(&mut chores)?;
-                chores.writes.commit(store)?;
-                Some(self.wall_clock())
-            }
-        };
-        let others = OthersHistory { days, erased_at };
+        let has_erased = own_days == 0;
+        if has_erased && known.is_none() {
+            self.catch_up()?;
+            let mut chores = self.chores.lock();
+            self.find_rowless(&mut chores)?;
+            chores.writes.commit(store)?;
+            Rowless::end_all_lives(&store.snapshot(), &mut chores.writes)?;
+            chores.writes.commit(store)?;
+        }
+        let others = OthersHistory { days, has_erased };
         if stored != Some(others) {
             writes.put(OTHERS_HISTORY.to_vec(), &others);
         }

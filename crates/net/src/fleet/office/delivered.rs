@@ -94,13 +94,17 @@ impl Node {
         let mut has_moved = false;
         for (author, part, at) in marks {
             let mut proviso = provisos.get(&author).cloned().unwrap_or_default();
-            // The depot that has taken those writes over brings a mark with them.
-            if is_full_depot
-                && !has_writes(&snapshot, &std::mem::take(&mut proviso.writes)).unwrap_or(false)
-            {
-                continue;
+            let author = self.authority.member(author);
+            if is_full_depot {
+                // A depot that is lost with those writes would stop the marks for good, so they count only until the rights lapse.
+                let has_lapsed =
+                    (author.as_ref()).is_some_and(|it| it.has_lapsed(self.authority.now()));
+                let writes = std::mem::take(&mut proviso.writes);
+                if !has_lapsed && !has_writes(&snapshot, &writes).unwrap_or(false) {
+                    continue;
+                }
             }
-            if let Some(author) = self.authority.member(author)
+            if let Some(author) = author
                 && author.node != self.id
                 // Once it is distrusted, it cannot hand over what it wrote in a scope that it has lost.
                 && (!author.has_lapsed(0) || author.ever_held == author.lasting)

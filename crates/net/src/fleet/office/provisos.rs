@@ -85,16 +85,10 @@ pub(super) fn has_writes(snapshot: &Snapshot, writes: &[Dependency]) -> Result<b
 }
 
 impl Node {
-    /// The author's part. It stops naming them when its rights there lapse, or a depot that is lost with them would stop its marks for good.
+    /// The author's part.
     pub(super) fn own_proviso(&self) -> Result<Proviso> {
         let (own, snapshot) = (self.authority.member(self.id), self.store.snapshot());
-        let mut writes = Vec::new();
-        if own
-            .as_ref()
-            .is_none_or(|it| !it.has_lapsed(self.authority.now()))
-        {
-            writes = snapshot.handed_over_writes()?;
-        }
+        let mut writes = snapshot.handed_over_writes()?;
         writes.retain(|it| !snapshot.holdings().contains(it.scope));
         writes.truncate(WRITES_MAX);
         let has_handed_over = |own: &Arc<Member>| {

@@ -15,11 +15,12 @@ const SEEDS_IN_CI: usize = 14;
 static BROKEN_OFF: AtomicUsize = AtomicUsize::new(0);
 
 impl Simulation {
-    fn failing_over(seed: u64, is_traced: bool) -> Self {
+    /// With no `level`, it runs the simulation's usual one.
+    fn failing_over(seed: u64, is_traced: bool, level: Option<Level>) -> Self {
         let mut simulation = Self::stepping(seed, is_traced);
         simulation.troubles.failovers = true;
-        if !seed.is_multiple_of(4) {
-            simulation.fleet.run_level(Level::THIRD);
+        if let Some(level) = level {
+            simulation.fleet.run_level(level);
         }
         for node in simulation.fleet.nodes.values() {
             node.replica.set_alone(false);
@@ -116,8 +117,14 @@ fn a_depot_that_goes_on_from_another_tears_nothing_and_all_ends() {
         seeds.truncate(SEEDS_IN_CI);
     }
     let runs = seeds.len();
-    run_these(seeds, Simulation::failing_over, Simulation::run);
-    let count = BROKEN_OFF.load(Ordering::Relaxed);
-    println!("{count} downloads were broken off");
-    assert!(count > runs / 2 || runs < SEEDS_IN_CI);
+    let levels: [fn(u64, bool) -> Simulation; 2] = [
+        |seed, is_traced| Simulation::failing_over(seed, is_traced, None),
+        |seed, is_traced| Simulation::failing_over(seed, is_traced, Some(Level::THIRD)),
+    ];
+    for simulation in levels {
+        run_these(seeds.clone(), simulation, Simulation::run);
+        let count = BROKEN_OFF.swap(0, Ordering::Relaxed);
+        println!("{count} downloads were broken off");
+        assert!(count > runs / 2 || runs < SEEDS_IN_CI);
+    }
 }
