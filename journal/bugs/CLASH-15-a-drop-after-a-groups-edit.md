@@ -13,6 +13,6 @@
 The call inserts the rows again as the depot's own, so a later drop kept nothing.
 
 - **Fix:** The cells that have the version of that call count as passed on. Only those go to the shelf: what was written since must never leave its node.
-- **First attempt:** That alone also listed a table in which no other node had written, and the transcript `local_tables` failed. The call now looks, and records if all rows were its node's own. With no record, as after 0.7.0, they are kept.
+- **First attempt:** That alone also listed a table in which no other node had written, and the transcript `local_tables` failed. The call now looks, and records if any value was another node's. With no record, as after 0.7.0, nothing is kept, since local rows could leave their node (TARE-1).
 - **Not chosen:** To keep the rows at the call. Every table of sessions would then get an entry, and its drop would need a second shelf.
 - **Cost:** `written_by` names the depot. If a depot of 0.7.0 hears of such a drop only through a tablet, it puts its own local rows of that table on the shelf, which the other full depots have too.

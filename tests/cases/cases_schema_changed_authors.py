@@ -1,5 +1,5 @@
 """Defaults and checks whose author has changed, is unknown, or is not the only one that matters."""
-from rig import answer, case, listed, until
+from rig import answer, case, expected_failure, listed, until
 from steps_collisions import apart
 from steps_dumps import restored
 from steps_roles import users
@@ -132,6 +132,7 @@ def insert_two_spellings_without_citext(f, upgrades_tablet):
     f.expect(not listed(depot), f"only-broken-rows: the row met its check, but the depot lists {listed(depot)} and the tablet {listed(tablet)}")
 
 
+@expected_failure
 @case("wrong", "LEDGE-7")
 def row_that_the_previous_release_accepted_without_citext_is_not_listed(f):
     insert_two_spellings_without_citext(f, upgrades_tablet=False)

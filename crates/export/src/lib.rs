@@ -6,7 +6,6 @@
 //! The feed only names the rows. Their values go through COPY, which unlike JSON keeps every type's text as it is.
 
 mod depot;
-mod earlier_rows;
 mod oversized;
 mod replica;
 mod reshape;
@@ -119,14 +118,6 @@ impl Export {
         }
 
         replica::end_abandoned_round(&mut self.replica, PATIENCE)?;
-        if let Some(table) = reshape::retyped_table(&mut self.replica, &self.tables)?
-            && earlier_rows::has_older_reader(&mut self.replica)?
-        {
-            anyhow::bail!(
-                "a column of {} changes its type, which must wait for the transactions in PostgreSQL that began before the last round",
-                table.label()
-            );
-        }
         let mut round = self.replica.transaction()?;
         if !replica::advance(&mut round, after.as_deref(), &position)? {
             return Ok(Round::Overtaken);

@@ -4,36 +4,16 @@
 //! somebody has given it. A name that lasts keeps its own, though: reports must go on to the copy that a migration puts in its place.
 
 use anyhow::{Context, Result};
-use postgres::{GenericClient, Transaction};
+use postgres::Transaction;
 use postgres_protocol::escape::escape_identifier;
 
-use crate::earlier_rows::EarlierRows;
 use crate::oversized;
-use crate::table::{Column, Table};
-
-/// The export's own tables, as the last round left them.
-fn present_tables(replica: &mut impl GenericClient) -> Result<Vec<Table>> {
-    let rows = replica.query("TABLE siding_export.tables", &[])?;
-    Ok(rows.iter().map(Table::from_row).collect::<Result<_, _>>()?)
-}
-
-/// One of the `wanted` tables that may have to be given its [`EarlierRows`].
-pub(crate) fn retyped_table<'t>(
-    replica: &mut impl GenericClient,
-    wanted: &'t [Table],
-) -> Result<Option<&'t Table>> {
-    let present = present_tables(replica)?;
-    let mut changed = wanted.iter().filter(|it| !present.contains(it));
-    Ok(changed.find(|table| {
-        let may_be_it = |it: &&Table| it.oid == table.oid || it.sql_name() == table.sql_name();
-        let mut forerunners = present.iter().filter(may_be_it);
-        forerunners.any(|it| Columns::of(Some(it), table).has_new_type())
-    }))
-}
+use crate::table::Table;
 
 /// Creates, alters and drops the export's own tables, until they are `wanted`. Gives those whose rows must all be copied.
 pub(crate) fn reshape<'t>(round: &mut Transaction, wanted: &'t [Table]) -> Result<Vec<&'t Table>> {
-    let present = present_tables(round)?;
+    let rows = round.query("TABLE siding_export.tables", &[])?;
+    let present: Vec<_> = rows.iter().map(Table::from_row).collect::<Result<_, _>>()?;
     let changed = Vec::from_iter(wanted.iter().filter(|it| !present.contains(it)));
     let mut outdated = Vec::new();
     for table in present.iter().filter(|it| !wanted.contains(it)) {
@@ -136,16 +116,8 @@ fn define(
             None => format!("CREATE TABLE {name} (_row_id uuid PRIMARY KEY)"),
         })?;
     }
-    let columns = Columns::of(earlier, table);
-    let mut rows = None;
-    if columns.has_new_type() {
-        rows = Some(EarlierRows::read(round, &name, &columns.names())?);
-    }
-    for action in columns.actions() {
+    for action in changes_of_columns(earlier, table) {
         round.batch_execute(&format!("ALTER TABLE {name} {action}"))?;
-    }
-    if let Some(rows) = rows {
-        rows.freeze(round, &name)?;
     }
     let Table {
         oid,
@@ -160,80 +132,49 @@ fn define(
     Ok(())
 }
 
-/// What becomes of a table's columns.
-struct Columns<'t> {
-    /// Each that it is to have, after the one whose place it takes.
-    pairs: Vec<(Option<Column<'t>>, Column<'t>)>,
-    dropped: Vec<Column<'t>>,
-}
-
-/// Whether a column can be kept, since its type stays or [is only widened](is_widened).
-fn stays(old: &Column, new: &Column) -> bool {
-    old.data_type == new.data_type || is_widened(old.data_type, new.data_type)
-}
-
-impl<'t> Columns<'t> {
-    fn of(earlier: Option<&'t Table>, table: &'t Table) -> Self {
-        let mut dropped = Vec::from_iter(earlier.into_iter().flat_map(Table::definitions));
-        let is_same_table = earlier.is_some_and(|it| it.oid == table.oid);
-        let mut pairs = Vec::from_iter(table.definitions().map(|new| (None, new)));
-        // As with tables, a column goes first by its name, and then by its number on the depot.
-        for (must_stay, by_number) in [(true, false), (true, true), (false, false), (false, true)] {
-            for (old, new) in pairs.iter_mut().filter(|(old, _)| old.is_none()) {
-                let place = dropped.iter().position(|it| {
-                    let is_same = match by_number {
-                        true => is_same_table && it.number == new.number,
-                        false => it.name == new.name,
-                    };
-                    is_same && (!must_stay || stays(it, new))
-                });
-                *old = place.map(|it| dropped.remove(it));
-            }
+/// The actions of ALTER TABLE, in their order. A column that has changed its type is dropped and added again, since to convert it
+/// would show an empty table to a query whose snapshot is older. One that [is only widened](is_widened) stays.
+fn changes_of_columns(earlier: Option<&Table>, table: &Table) -> Vec<String> {
+    let mut unmatched = Vec::from_iter(earlier.into_iter().flat_map(Table::definitions));
+    let is_same_table = earlier.is_some_and(|it| it.oid == table.oid);
+    let mut pairs = Vec::from_iter(table.definitions().map(|new| (None, new)));
+    // As with tables, a column goes first by its name, and then by its number on the depot.
+    for by_number in [false, true] {
+        for (old, new) in pairs.iter_mut().filter(|(old, _)| old.is_none()) {
+            let place = unmatched.iter().position(|it| {
+                let is_same = match by_number {
+                    true => is_same_table && it.number == new.number,
+                    false => it.name == new.name,
+                };
+                is_same
+                    && (it.data_type == new.data_type || is_widened(it.data_type, new.data_type))
+            });
+            *old = place.map(|it| unmatched.remove(it));
         }
-        Self { pairs, dropped }
     }
 
-    fn successions(&self) -> impl Iterator<Item = (&Column<'t>, &Column<'t>)> {
-        let pairs = self.pairs.iter();
-        pairs.filter_map(|(old, new)| Some((old.as_ref()?, new)))
-    }
-
-    fn has_new_type(&self) -> bool {
-        self.successions().any(|(old, new)| !stays(old, new))
-    }
-
-    /// The old and the new name of each column that is not new.
-    fn names(&self) -> Vec<[&'t str; 2]> {
-        Vec::from_iter(self.successions().map(|(old, new)| [old.name, new.name]))
-    }
-
-    /// Those of ALTER TABLE, in their order. A column that cannot stay is dropped and added again, since to convert it would show an
-    /// empty table to a query whose snapshot is older.
-    fn actions(&self) -> Vec<String> {
-        let replaced = self.successions().filter(|(old, new)| !stays(old, new));
-        let drops = self.dropped.iter().chain(replaced.map(|(old, _)| old));
-        let mut actions =
-            Vec::from_iter(drops.map(|it| format!("DROP {}", escape_identifier(it.name))));
-        let mut last_actions = Vec::new();
-        for (place, (old, new)) in self.pairs.iter().enumerate() {
-            let name = escape_identifier(new.name);
-            let Some(old) = old.as_ref().filter(|it| stays(it, new)) else {
-                last_actions.push(format!("ADD {name} {}", new.data_type));
-                continue;
-            };
-            let old_name = escape_identifier(old.name);
-            if old.data_type != new.data_type {
-                actions.push(format!("ALTER {old_name} TYPE {}", new.data_type));
-            }
+    let drops = unmatched.iter().map(|it| escape_identifier(it.name));
+    let mut actions = Vec::from_iter(drops.map(|name| format!("DROP {name}")));
+    let mut last_actions = Vec::new();
+    for (place, (old, new)) in pairs.iter().enumerate() {
+        let name = escape_identifier(new.name);
+        if let Some(old) = old.as_ref().filter(|it| it.data_type != new.data_type) {
+            let old = escape_identifier(old.name);
+            actions.push(format!("ALTER {old} TYPE {}", new.data_type));
+        }
+        match old {
+            None => last_actions.push(format!("ADD {name} {}", new.data_type)),
+            Some(old) if old.name == new.name => {}
             // Its new name may be free only after another's rename.
-            if old.name != new.name {
-                actions.push(format!("RENAME {old_name} TO siding_export_column_{place}"));
+            Some(old) => {
+                let old = escape_identifier(old.name);
+                actions.push(format!("RENAME {old} TO siding_export_column_{place}"));
                 last_actions.push(format!("RENAME siding_export_column_{place} TO {name}"));
             }
         }
-        actions.extend(last_actions);
-        actions
     }
+    actions.extend(last_actions);
+    actions
 }
 
 /// Whether PostgreSQL changes a column from one type to the other without writing its rows, so that an older snapshot keeps its values.

@@ -24,7 +24,7 @@ pub(super) const DAY: Duration = Duration::from_secs(24 * 3600);
 const HISTORIES: TableId = TableId(34);
 const DAYS: ColumnId = ColumnId(ColumnId::FIRST_USER.0 + 1);
 
-/// The longest history of another depot, if that is longer than this node's.
+/// The longest history of another full depot, if one keeps any. This node's own may end sooner, for want of room.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct OthersHistory {
     days: u32,
@@ -79,7 +79,7 @@ impl Exchange {
         }
         let (own_days, mut writes) = (store.options().history_days, Writes::default());
         let stored = records::read::<OthersHistory>(&snapshot, OTHERS_HISTORY)?;
-        if days <= own_days {
+        if days == 0 {
             if stored.is_some() {
                 writes.delete(OTHERS_HISTORY.to_vec());
             }

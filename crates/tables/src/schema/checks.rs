@@ -48,8 +48,6 @@ pub(crate) struct RowCheck {
     pub settings: Option<Settings>,
     /// Who wrote it, if it calls users' functions and that was recorded.
     pub author: Option<Author>,
-    /// Whether it came with its table, so that every writer has held its row to it.
-    pub is_known_to_all: bool,
     /// The cell in which a row can have its writer's settings, if settings can matter.
     pub settings_cell: Option<ColumnId>,
 }
@@ -82,7 +80,6 @@ impl RowCheck {
             created_at: None,
             settings: None,
             author: None,
-            is_known_to_all: false,
             settings_cell,
         }
     }
@@ -108,12 +105,8 @@ impl RowCheck {
         is_needed.then(|| (cell, to_bytes(settings)))
     }
 
-    /// Whether the row's writer may have had `citext` off its search path. 0.7.0 does not always say so. But values that one writer
-    /// has set, who knew the check, have met it in one way or the other.
+    /// Whether the row's writer had taken `citext` off its search path.
     pub fn was_met_without_citext(&self, document: &Document) -> bool {
-        if self.is_known_to_all && !self.has_mixed_inputs(document) {
-            return true;
-        }
         let bytes = self.settings_cell.and_then(|cell| document.value(cell));
         let found = bytes.and_then(|it| postcard::from_bytes::<(Settings, u8)>(it).ok());
         found.is_some_and(|(_, mark)| mark == WITHOUT_CITEXT)

@@ -13,9 +13,9 @@ use crate::derive::{flaws, undone};
 use crate::errors::from_store;
 use crate::schema::catalog::{Column, Oid, Table, stored};
 
-/// The key of a node's own record that all rows which it kept as it made `table` local were its own.
-pub(crate) fn own_rows_key(table: Oid) -> Vec<u8> {
-    [b"own local rows/", &table.to_be_bytes()[..]].concat()
+/// The key of a node's own record that it kept other nodes' values as it made `table` local.
+pub(crate) fn others_rows_key(table: Oid) -> Vec<u8> {
+    [b"others' local rows/", &table.to_be_bytes()[..]].concat()
 }
 
 /// Tells such values among those of one table.
@@ -50,10 +50,10 @@ impl PassedOn {
         let definition = (snapshot.document(stored::key(table.oid))).map_err(from_store)?;
         let [created, made_local] = [stored::KIND, stored::IS_LOCAL]
             .map(|cell| definition.cell(cell).map(|it| it.version.transaction()));
-        let own_rows = snapshot.local(&own_rows_key(table.oid));
-        let had_only_own_rows = own_rows.map_err(from_store)?.is_some();
+        let others_rows = snapshot.local(&others_rows_key(table.oid));
+        let had_others_rows = others_rows.map_err(from_store)?.is_some();
         Ok(Self {
-            made_local: made_local.filter(|_| made_local != created && !had_only_own_rows),
+            made_local: made_local.filter(|_| made_local != created && had_others_rows),
             undoers: undone::undoers(snapshot)?,
             grouped_until,
         })

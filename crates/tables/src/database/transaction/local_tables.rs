@@ -10,7 +10,7 @@ use siding_values::{NoSession, Result, error};
 
 use super::Transaction;
 use crate::conflicts::removals::keeper::{Keeper, Remover};
-use crate::conflicts::removals::passed_on::own_rows_key;
+use crate::conflicts::removals::passed_on::others_rows_key;
 use crate::database::locks::{TableLock, Wait};
 use crate::errors::vanished;
 use crate::read::set_aside::Duplicates;
@@ -20,7 +20,7 @@ use crate::schema::row_version::{RowChanges, RowVersion};
 
 impl Transaction {
     /// The rows are about to become this node's own. Unless they all were, a later drop must keep them.
-    fn note_if_rows_are_own(&self, table: &Table, latest: &Snapshot) -> Result<()> {
+    fn note_others_rows(&self, table: &Table, latest: &Snapshot) -> Result<()> {
         let before = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
         let remover = Remover::Local(self.database().store().node());
         let Some(keeper) = Keeper::for_drop(&before, table.oid, remover) else {
@@ -32,8 +32,8 @@ impl Transaction {
             Ok(())
         };
         keeper.find_dropped(|_, row| Ok(row), note)?;
-        if are_own {
-            self.put_local(&own_rows_key(table.oid), vec![1]);
+        if !are_own {
+            self.put_local(&others_rows_key(table.oid), vec![1]);
         }
         Ok(())
     }
@@ -43,7 +43,7 @@ impl Transaction {
         self.lock_table(shared.oid, TableLock::AccessExclusive, Wait::Block)?;
         let before = self.catalog();
         let latest = self.latest();
-        self.note_if_rows_are_own(shared, &latest)?;
+        self.note_others_rows(shared, &latest)?;
         let mut scan = latest.scan(shared, &Vec::from_iter(0..shared.columns.len()))?;
         let mut duplicates = Duplicates::new(&self.latest(), shared);
         self.remove_rows(shared.oid, None)?;

@@ -298,8 +298,6 @@ impl Catalog {
                     .objects
                     .get(constraint.oid)
                     .map(|object| object.created_at());
-                let table = self.objects.get(constraint.table);
-                let is_known_to_all = created_at == table.map(|it| it.created_at());
                 let created_at =
                     created_at.filter(|_| condition.bound.volatility() != Volatility::Immutable);
                 checks.push(RowCheck {
@@ -307,7 +305,6 @@ impl Catalog {
                     created_at,
                     settings: self.settings_of(constraint.oid, &condition.bound),
                     author: self.author_of(constraint.oid),
-                    is_known_to_all,
                     ..check
                 });
             }
