@@ -1,0 +1,7 @@
+# TARE-2: a column whose check calls a function cannot be converted within its type
+
+- **Found by:** an independent model-run test of the fixes for totals, drops, the export and earlier views.
+- **How it shows:** `ALTER code TYPE varchar(9) USING trim(code)`, or a shorter `varchar`, fails with `0A000`, "calling is_code outside a session", if the table has a row. A change to another type works.
+- **Cause:** `change_column_type` passes `NoSession` to `validate_column`.
+- **Open.** 0.7.0 has it too.
+- **Test:** `--case TARE-2`, which is expected to fail.

@@ -1,0 +1,48 @@
+"""A total that a BEFORE trigger puts into another field of its row."""
+from rig import case, expected_failure
+
+
+def stock_with_trigger(body):
+    return ["CREATE TABLE stock (id int PRIMARY KEY, qty int NOT NULL, seen int)", "SELECT siding.set_merge('stock', 'qty', 'sum_or_set')",
+            "INSERT INTO stock VALUES (1, 100), (2, 100)", f"CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {body}; RETURN NEW; END'",
+            "CREATE TRIGGER note BEFORE UPDATE OF seen ON stock FOR EACH ROW EXECUTE FUNCTION note()"]
+
+
+def count_shelves(f, *conditions):
+    depot = f.add("depot")
+    depot.run(stock_with_trigger("NEW.qty := NEW.seen; NEW.seen := OLD.qty"))
+    states = [depot.state(f"UPDATE stock SET seen = 50 WHERE {condition}") for condition in conditions]
+    f.expect(depot.rows("SELECT qty, seen FROM stock") == [(50, 100)] * 2, f"a-sent-value-sets: the updates give {states}")
+
+
+@expected_failure
+@case("stuck", "TARE-4")
+def total_that_a_trigger_left_in_one_row_does_not_count_against_the_next_row(f):
+    count_shelves(f, "true")
+
+
+@case("held")
+def total_that_a_trigger_left_in_one_row_does_not_count_against_the_next_statement(f):
+    count_shelves(f, "id = 1", "id = 2")
+
+
+def take_five_from_what_is_returned(f, value):
+    depot, tablet = f.pair(*stock_with_trigger("NEW.seen := OLD.qty"))
+    tablet.cut()
+    sql = f"DO 'DECLARE n int; BEGIN UPDATE stock SET seen = {value} WHERE id = 1 RETURNING seen INTO n; UPDATE stock SET qty = n - 5 WHERE id = 1; END'"
+    states = [node.state(sql) for node in (depot, tablet)]
+    tablet.heal()
+    f.sync()
+    qty = depot.one("SELECT qty FROM stock WHERE id = 1")
+    f.expect(states == ["0A000"] * 2 or qty == 90, f"adds-or-refuses: {qty} are left after {states}")
+
+
+@expected_failure
+@case("loss", "TARE-5")
+def total_that_a_trigger_puts_into_a_returned_field_adds_or_is_refused(f):
+    take_five_from_what_is_returned(f, "0")
+
+
+@case("held")
+def total_that_the_statement_puts_into_a_returned_field_adds_or_is_refused(f):
+    take_five_from_what_is_returned(f, "qty")
