@@ -46,3 +46,44 @@ def total_that_a_trigger_puts_into_a_returned_field_adds_or_is_refused(f):
 @case("held")
 def total_that_the_statement_puts_into_a_returned_field_adds_or_is_refused(f):
     take_five_from_what_is_returned(f, "qty")
+
+
+def take_five_in_the_next_trigger(f, body):
+    take = ["CREATE FUNCTION take() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.qty := NEW.seen - 5; RETURN NEW; END'",
+            "CREATE TRIGGER take BEFORE UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION take()"]
+    depot, tablet = f.pair(*stock_with_trigger(body), *take)
+    tablet.cut()
+    states = [node.state("UPDATE stock SET seen = 0 WHERE id = 1") for node in (depot, tablet)]
+    tablet.heal()
+    f.sync()
+    qty = depot.one("SELECT qty FROM stock WHERE id = 1")
+    f.expect(states == ["0A000"] * 2 or qty == 90, f"adds-or-refuses: {qty} are left after {states}")
+
+
+@expected_failure
+@case("loss", "TARE-14")
+def total_that_a_trigger_returns_in_a_copy_of_its_row_adds_or_is_refused(f):
+    take_five_in_the_next_trigger(f, "DECLARE r stock := NEW; BEGIN r.seen := OLD.qty; RETURN r; END")
+
+
+@case("held")
+def total_that_a_trigger_returns_in_its_new_row_adds_or_is_refused(f):
+    take_five_in_the_next_trigger(f, "NEW.seen := OLD.qty")
+
+
+def merge_a_count(f, clause):
+    depot = f.add("depot")
+    depot.run(stock_with_trigger("UPDATE stock SET qty = NEW.qty WHERE id = 2"))
+    state = depot.state(f"MERGE INTO stock USING (SELECT 50 n) c ON id = 1 {clause} WHEN MATCHED THEN UPDATE SET qty = n, seen = 1")
+    f.expect(depot.rows("SELECT qty FROM stock") == [(50,)] * 2, f"a-sent-value-sets: the merge gives {state}")
+
+
+@expected_failure
+@case("stuck", "TARE-15")
+def trigger_passes_on_a_count_that_a_merge_with_a_delete_clause_has_set(f):
+    merge_a_count(f, "WHEN MATCHED AND n = 0 THEN DELETE")
+
+
+@case("held")
+def trigger_passes_on_a_count_that_a_merge_with_no_delete_clause_has_set(f):
+    merge_a_count(f, "")
