@@ -50,7 +50,6 @@ def change_type_beside_a_new_report(f, elsewhere):
             f.expect((done := export_once(f, depot, url)).returncode == 0, f"goes-on: the report began after the last round, but {done.stderr!r}")
 
 
-@expected_failure
 @case("stuck", "TARE-9")
 def change_of_type_does_not_wait_for_a_new_report_beside_a_writer_of_another_database(f):
     change_type_beside_a_new_report(f, "BEGIN; CREATE TABLE load ()")

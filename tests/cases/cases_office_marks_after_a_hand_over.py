@@ -44,7 +44,6 @@ def is_not_late(f, office, written):
     f.expect(not is_said or office.one(COUNT), "not-late: the office says that the tablet has delivered, and lacks its row")
 
 
-@expected_failure
 @case("wrong", "TOKEN-4")
 def tablet_whose_clock_is_ahead_has_not_delivered_what_a_cut_off_depot_has(f):
     office, written = hands_over_to_a_cut_off_depot(f, 40)

@@ -1,7 +1,7 @@
 """A keeper with no history has deleted attachments for the head office, also after its clock has been put right."""
 import time
 
-from rig import case, errors, expected_failure, skewed, until
+from rig import case, errors, skewed, until
 from steps_crews import says_safe
 from steps_photos import ATTACH, FORGETFUL, PROMPT, SCOPE, TABLE, digest, files, read, set_mode, take
 from steps_strict import restart
@@ -36,7 +36,6 @@ def undo_after_a_correction(f, seconds_ahead):
     f.expect(until(lambda: read(office, 1) == digest(1), 12, 1), f"undo: the row is back, and its photograph reads {read(office, 1)}")
 
 
-@expected_failure
 @case("loss", "TOKEN-6")
 def keepers_whose_clocks_were_once_ahead_keep_a_deleted_photograph(f):
     undo_after_a_correction(f, 3600)

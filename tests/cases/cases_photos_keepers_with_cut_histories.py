@@ -1,7 +1,7 @@
 """Each keeper has a deleted attachment "for its own `--history-days` or for those of any full depot, whichever is longer"."""
 import time
 
-from rig import case, errors, expected_failure, until
+from rig import case, errors, until
 from steps_crews import says_safe
 from steps_photos import ATTACH, PROMPT, SCOPE, TABLE, digest, files, read, set_mode, take
 from steps_sync import DEFECTS, behind, comes_to, founder
@@ -36,7 +36,6 @@ def undo_after_other_work(f, flags):
     f.expect(until(lambda: read(office, 1) == digest(1), 12, 1), f"undo: the row is back, and its photograph reads {read(office, 1)}")
 
 
-@expected_failure
 @case("loss", "TOKEN-3")
 def keepers_whose_histories_are_full_keep_a_deleted_photograph_for_the_head_office(f):
     undo_after_other_work(f, ["--history-mb", "1"])

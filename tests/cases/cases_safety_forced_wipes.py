@@ -2,7 +2,7 @@
 import time
 
 import psycopg
-from rig import Profile, case, connect, expected_failure, until
+from rig import Profile, case, connect, until
 from steps_photos import ATTACH, SCOPE, TABLE, count, digest, read, take
 from steps_sync import comes_to, founder
 
@@ -34,13 +34,11 @@ def wipe_beside_a_photograph(f, is_attachment, flags=(), is_deleted=False):
     f.expect(found == digest(1, SIZE) or took > 6, f"delivers: the call waited {took:.1f} s, and the photograph reads {found}")
 
 
-@expected_failure
 @case("loss", "TOKEN-1")
 def depot_with_a_limit_that_is_wiped_by_force_gets_time_to_deliver_an_attachment(f):
     wipe_beside_a_photograph(f, True, ["--attachments-mb", "100"])
 
 
-@expected_failure
 @case("loss", "TOKEN-1")
 def depot_that_is_wiped_by_force_gets_time_to_deliver_a_deleted_attachment(f):
     wipe_beside_a_photograph(f, True, is_deleted=True)
@@ -56,7 +54,6 @@ def depot_that_is_wiped_by_force_gets_time_to_deliver_an_ordinary_large_value(f)
     wipe_beside_a_photograph(f, False)
 
 
-@expected_failure
 @case("loss", "TOKEN-2")
 def forced_wipe_that_is_cancelled_while_the_depot_delivers_erases_nothing(f):
     """The control is the case above."""

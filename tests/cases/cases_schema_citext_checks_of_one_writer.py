@@ -1,5 +1,5 @@
 """A row that breaks a `citext` check for every session, although one node has written all of its values."""
-from rig import answer, case, expected_failure, listed
+from rig import answer, case, listed
 from steps_collisions import apart
 from steps_dumps import restored
 
@@ -28,7 +28,6 @@ def tighten(f, comes_with_table):
     expect_listed_and_restored(f, depot)
 
 
-@expected_failure
 @case("wrong", "TARE-3")
 def late_row_that_breaks_a_replaced_function_of_its_tables_citext_check_is_listed(f):
     tighten(f, comes_with_table=True)
@@ -39,14 +38,12 @@ def late_row_that_breaks_a_replaced_function_of_an_added_citext_check_is_listed(
     tighten(f, comes_with_table=False)
 
 
-@expected_failure
 @case("wrong", "TARE-3")
 def late_row_that_a_conversion_makes_break_its_tables_citext_check_is_listed(f):
     trim = "ALTER TABLE permits ALTER worker TYPE citext USING trim(worker)"
     expect_listed_and_restored(f, break_the_check(f, "a <> b", ["DELETE FROM permits", trim], ["INSERT INTO permits VALUES (2, 'Ann ', 'ann')"]))
 
 
-@expected_failure
 @case("wrong", "TARE-3")
 def merged_row_that_breaks_a_citext_check_stays_listed_after_an_update_that_does_not_mend_it(f):
     depot = break_the_check(f, "a <> b", ["UPDATE permits SET checker = 'ann'"], ["UPDATE permits SET worker = 'Ann'"])

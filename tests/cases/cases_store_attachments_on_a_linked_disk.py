@@ -2,7 +2,7 @@
 import shutil
 
 from cases_store_linked_folders import link, mounted
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_crews import leave_free
 from steps_photos import ATTACH, MB, PROMPT, SCOPE, TABLE, digest, local, read, take
 
@@ -28,7 +28,6 @@ def photograph_after_browsing(f, is_all_there):
         f.expect(is_taken, f"gives them up: the photograph is still refused after 25 s, and {local(tablet)} of the depot's are cached")
 
 
-@expected_failure
 @case("stuck", "CRAMP-3")
 def tablet_gives_up_cached_attachments_when_the_disk_that_blobs_links_to_is_full(f):
     photograph_after_browsing(f, False)

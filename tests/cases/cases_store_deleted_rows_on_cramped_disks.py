@@ -4,7 +4,7 @@ import random
 import shutil
 import time
 
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_store import READINGS, comes_back, folder_mb, small_disk
 
 ROWS = 2400
@@ -34,7 +34,6 @@ def replaced_reports(f, rows_per_load):
         f.expect(stuck_at is None, f"recovers: {ROWS - 100} rows were deleted, and only {stuck_at} new ones fit")
 
 
-@expected_failure
 @case("stuck", "CRAMP-4")
 def cramped_depot_gets_back_the_room_of_wide_rows_from_small_commits(f):
     replaced_reports(f, 10)

@@ -3,7 +3,7 @@ import random
 import shutil
 import time
 
-from rig import case, expected_failure, until
+from rig import case, until
 from steps_store import READINGS, comes_back, count_files, folder_mb, insert, small_disk
 
 ROWS = 50_000
@@ -31,7 +31,6 @@ def updates_on_a_disk(f, rows_per_load):
         f.expect(stuck_at is None, f"recovers: update {stuck_at} is still refused after 15 s")
 
 
-@expected_failure
 @case("stuck", "CRAMP-1")
 def depot_on_twice_its_folder_compacts_after_a_load_in_one_commit(f):
     updates_on_a_disk(f, ROWS)

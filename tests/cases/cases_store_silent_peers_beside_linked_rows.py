@@ -3,7 +3,7 @@ import shutil
 import time
 
 from cases_store_linked_folders import link, mounted
-from rig import case, expected_failure
+from rig import case
 from steps_crews import leave_free
 from steps_store import READINGS, folder_mb, log
 from steps_sync import founder
@@ -41,7 +41,6 @@ def tablets_leave_one_by_one(f, is_all_there):
             tablet.kill()
 
 
-@expected_failure
 @case("stuck", "CRAMP-2")
 def silent_tablets_leave_a_depot_the_disk_that_its_rows_link_to(f):
     tablets_leave_one_by_one(f, False)

@@ -173,7 +173,7 @@ impl<'a> Safety<'a> {
         }
         // After the vouchers, since one may tell of a restore, which takes its depot's receipts back.
         let deadline = self.deadline();
-        let is_leaving = self.remaining.is_some();
+        let is_leaving = self.remaining.is_some() || self.takes_one_copy;
         while node.replica.blobs().unsafe_files(is_leaving)? > 0 {
             if self.is_over(deadline) {
                 return Ok(Some(Risk::Attachments));

@@ -136,8 +136,10 @@ impl Folder {
 fn is_ours(name: &OsStr) -> bool {
     let name = name.to_string_lossy();
     let is_numbered = name.rsplit_once('.').is_some_and(|(stem, kind)| {
-        ["sst", "log", "seg"].contains(&kind)
-            && stem.bytes().all(|it| it.is_ascii_digit() || it == b'-')
+        let is_of_number = |it: u8| it.is_ascii_digit() || (it == b'-' && kind == "seg");
+        // RocksDB pads its numbers to six digits. A date has eight, and a node does not get that far with its logs.
+        let is_date = kind == "log" && stem.len() >= 8;
+        ["sst", "log", "seg"].contains(&kind) && stem.bytes().all(is_of_number) && !is_date
     });
     is_numbered
         || name.starts_with(LIST_PREFIX)
