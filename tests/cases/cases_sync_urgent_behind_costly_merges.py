@@ -1,7 +1,7 @@
 """Small merges pass a large one, so that urgent work does not wait for another tablet's backlog."""
 import time
 
-from rig import case, expected_failure, now, until
+from rig import case, expected_failure, until
 
 SCHEMA = ["CREATE TABLE alarms (id int PRIMARY KEY)", "SELECT siding.set_priority('alarms', 'urgent')",
           "CREATE TABLE reports (id int PRIMARY KEY, body text)", "CREATE INDEX ON reports USING gin (to_tsvector('simple', body))",
@@ -31,12 +31,9 @@ def reports_beside_a_backlog(f, words, flags=()):
 
 def alarm_beside_a_backlog(f, words):
     depot, crew = reports_beside_a_backlog(f, words)
-    began = now()
     crew.rows("INSERT INTO alarms VALUES (1)")
-    f.require(until(lambda: depot.one("SELECT count(*) FROM alarms"), 120, 0.02), "arrives: the alarm has not come")
-    is_behind = depot.one("SELECT count(*) FROM backlog")
-    f.note(f"the alarm took {now() - began:.1f} s")
-    f.expect(not is_behind, f"goes-ahead: the alarm took {now() - began:.1f} s, and came only after another tablet's backlog")
+    has_come = until(lambda: depot.one("SELECT count(*) FROM alarms"), 10)
+    f.expect(has_come and not depot.one("SELECT count(*) FROM backlog"), "goes-ahead: the alarm waits for another tablet's backlog")
 
 
 @expected_failure
