@@ -30,7 +30,7 @@ A disk is cramped while less is free than one and a half times the tables. Rocks
 2. **Push down** the pieces that cost least for their weight, while the upper tiers weigh more than a quarter of what is free.
 3. **Cut up** a piece that lies over more than fits. A commit's file spans the rows and the indexes, and no setting of levels had bounded that.
 
-Once the upper tiers weigh half of what is free, a large change takes steps itself before it adds files, for up to 5 s. Small commits never do.
+If no step fits in half, one may take seven eighths ([CRAMP-1](bugs/CRAMP-1-one-large-file-stops-compaction-in-steps.md)). Once the upper tiers weigh half of what is free, a large change takes steps itself before it adds files, for up to 5 s. Small commits never do.
 The restart, the levelled style, the wait for RocksDB's retry and the count of scratch files are deleted.
 
 ## What it gained

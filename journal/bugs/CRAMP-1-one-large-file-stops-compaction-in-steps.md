@@ -8,6 +8,6 @@ No table is ever compacted. `docs/deploying.md` says that a disk can stay full o
 **Cause.** `Tiers::gather` must take the oldest file of level 0, and only within half of what is free. `cut_up` and `push_down` pass over level 0. So an oldest file that is larger than that blocks every newer one,
 while RocksDB's own compaction is off. Each commit leaves less free, so it never comes to fit.
 
-**Open.** The newest files could be merged within level 0, and a step that nothing else can replace could take all that is free.
+**Fix.** If no step fits in half of what is free, one may take seven eighths. A file that is larger still needs more room.
 
 **Tests.** `--case CRAMP-1`. Control: `depot_on_twice_its_folder_compacts_after_a_load_in_many_commits`.

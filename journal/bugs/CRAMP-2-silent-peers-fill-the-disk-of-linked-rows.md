@@ -7,6 +7,6 @@ With the whole folder on that disk, the rows stay at 20 MB. It is what is left o
 
 **Cause.** `end_costly` in `net/src/peer/old_snapshots.rs` asks how much is free at the data folder, and the replaced segments are in `rows`.
 
-**Open.**
+**Fix.** The room is measured where the rows are. So is the room for folding.
 
 **Tests.** `--case CRAMP-2`. Control: `silent_tablets_leave_a_depot_the_disk_that_its_whole_folder_links_to`.

@@ -7,6 +7,6 @@
 
 **Cause.** `evict` in `sync/src/blobs/custody.rs` and `Store::is_nearly_full` look at the data folder's disk. `Blobs::write_slice` looks at that of `scratch`, so by reading, fetches can fill the linked disk too.
 
-**Open.**
+**Fix.** A node is nearly full if the disk of its folder, its rows or its large values is. Eviction goes by the room beside the large values.
 
 **Tests.** `--case CRAMP-3`. Control: `tablet_gives_up_cached_attachments_when_the_disk_that_its_folder_links_to_is_full`.

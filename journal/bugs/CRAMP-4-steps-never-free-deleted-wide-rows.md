@@ -8,6 +8,6 @@ A further `DELETE` and `VACUUM FULL` then get `53100`. 0.7.0, which went by leve
 **Cause.** Read, and the control agrees. `weight` in `rocks/compaction_steps.rs` takes a file to make no more obsolete than its own size, and 32 bytes for each deletion. A deleted loose row is a few dozen bytes over 12 kB.
 So its file is never due, and `push_down` refuses it even when others are, since more than `FANOUT_MAX` times its weight lies beneath. Rows in segments are freed by their rewrite.
 
-**Open.** An entry could weigh as much as the mean entry beneath it.
+**Fix.** A deletion weighs as much as the average key of the database.
 
 **Tests.** `--case CRAMP-4`. Control: `cramped_depot_gets_back_the_room_of_wide_rows_from_one_commit`.

@@ -10,6 +10,8 @@ large turn. Its task keeps the only small turn meanwhile (`apply/scheduler.rs`),
 
 That was so before [the budget](../commit-lock.md), but it took 4 MB of derived bytes, or about 100,000 entries. Each key now costs 128 more, so about 25,000 are enough. Rivals count too.
 
-**Open.**
+**Fixed in part.** A merge is again allowed as many bytes of index entries as 0.7.0 allowed, whatever their number.
+
+**What is left.** Beyond that it still waits for the large merge with the small turn in hand, as in 0.7.0. It would have to go back to the scheduler.
 
 **Tests.** `--case HASP-1`.

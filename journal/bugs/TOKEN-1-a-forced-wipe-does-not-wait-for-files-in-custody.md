@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the controls agree. `stop_and_deliver` (`net/src/fleet/retirement.rs`) asks `risk_to`, whose claim has only the files that a keeper keeps for good. The files in custody are counted in `risk_to_node`. So the depot answers that all is delivered. The files of deleted rows are left out on any depot, so an undo then lacks them.
 
-**Open.**
+**Fix.** The depot asks what one that leaves without `force` asks, files included. It therefore uses up its few seconds if a file has only one other copy.
 
 **Tests.** `--case TOKEN-1`. The controls are in `cases_safety_forced_wipes.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the control agrees. `halt` (`net/src/fleet/retirement.rs`) stops waiting when the call is cancelled or the caller is stopping, and `Network::revoke` then goes on to give the order.
 
-**Open.**
+**Fix.** A call that is cancelled during the wait fails, and revokes nothing.
 
 **Tests.** `--case TOKEN-2`. The control is `depot_that_is_wiped_by_force_gets_time_to_deliver_an_ordinary_large_value`.

@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the control agrees. `follow_file` (`sync/src/blobs/rowless.rs`) gives the record no time unless another depot has *more* days, so the file goes with the keeper's own history entry. A keeper whose days are lowered after the delete seems to do the same, which was not tried.
 
-**Open.**
+**Fix.** A file has a time of its own whenever another full depot keeps a history. So in a fleet with several, `--history-mb` no longer frees deleted attachments before `--history-days` does.
 
 **Tests.** `--case TOKEN-3`. The control is in `cases_photos_keepers_with_cut_histories.py`.

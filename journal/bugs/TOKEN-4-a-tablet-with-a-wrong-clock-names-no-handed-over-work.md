@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the control agrees. `own_proviso` (`net/src/fleet/office/provisos.rs`) judges by the author's own clock whether its rights have lapsed, and then names no writes.
 
-**Open.**
+**Fix.** The tablet always names those writes, and the full depot judges the lapse by its own clock.
 
 **Tests.** `--case TOKEN-4`. The control is in `cases_office_marks_after_a_hand_over.py`.

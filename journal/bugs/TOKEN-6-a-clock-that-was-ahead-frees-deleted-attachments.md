@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the control agrees. `OthersHistory::life` (`sync/src/blobs/undo_days.rs`) keeps only the files that were taken after `erased_at`, and that time is stored once by the wall clock. So it lasts for as long as the clock was ahead.
 
-**Open.**
+**Fix.** No times are compared. The start with no history takes the time off each record that there is.
 
 **Tests.** `--case TOKEN-6`. The control is in `cases_photos_keepers_with_corrected_clocks.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the control agrees. `is_ours` (`store/src/rocks/set_aside.rs`) takes any name of digits and dashes that ends in `.log`, `.sst` or `.seg` for a database's file.
 
-**Open.**
+**Fix.** A log's name must be digits alone, and fewer than a date has.
 
 **Tests.** `--case TOKEN-7`. The control is in `cases_store_mount_points_with_logs.py`.

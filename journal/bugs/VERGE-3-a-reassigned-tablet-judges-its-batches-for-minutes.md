@@ -6,6 +6,6 @@
 
 **Cause.** From a profile. `Judge::largest_gaining_group` shrinks the group for each offer, and each step previews all held heads anew. About 85% of the time is in `Namers::lapses` (`store/src/moves/borders/namers.rs`), which for each dropped naming walks all of `newest`, and looks each stored head of the scope up in it.
 
-**Open.**
+**Open.** `lapses` now lists each scope's remaining heads once, and not for each naming. The run has not been repeated with that.
 
 **Tests.** None yet.

@@ -32,7 +32,8 @@ def report_in_postgresql_reads_no_value_that_neither_side_of_a_using_had(f):
     report_counts(f, "1.75::numeric(6, 2)", "numeric(6, 0) USING x * 100", "x IN (1.75, 175)")
 
 
-@case("held")
+@expected_failure
+@case("wrong", "PLUG-1")
 def report_in_postgresql_keeps_the_values_of_a_text_that_becomes_padded(f):
     report_counts(f, "'open'::text", "char(8)", "x = 'open'")
 

@@ -30,7 +30,6 @@ def local_row_of_a_later_transaction_stays_on_its_node_and_the_tablets_is_kept(f
     f.expect((kept := kept_after(f, [MAKE_LOCAL, SECRET])) == [["rail cracked"]] * 2, f"never-leaves: the depots have {kept}")
 
 
-@expected_failure
 @case("hole", "TARE-1")
 def local_row_that_the_previous_release_wrote_as_it_made_an_empty_table_local_stays_on_its_node(f):
     depot = f.add("depot", previous=True)

@@ -36,7 +36,6 @@ def alarm_beside_a_backlog(f, words):
     f.expect(has_come and not depot.one("SELECT count(*) FROM backlog"), "goes-ahead: the alarm waits for another tablet's backlog")
 
 
-@expected_failure
 @case("promise", "HASP-1")
 def alarm_passes_a_backlog_although_another_tablet_has_saved_reports(f):
     """While the depot merges one tablet's backlog, a second saves 200 reports of 150 words, and a third then raises an alarm."""
@@ -54,7 +53,6 @@ def strict_commit_beside_a_backlog(f, words):
     f.expect(not (state := crew.state("INSERT INTO reports VALUES (0, 'all clear')")), f"confirmed: one row got {state}, with its depot in reach")
 
 
-@expected_failure
 @case("promise", "HASP-1")
 def strict_commit_is_confirmed_beside_a_backlog_although_another_tablet_has_saved_reports(f):
     """The third tablet is strict, and inserts one row."""
@@ -64,3 +62,10 @@ def strict_commit_is_confirmed_beside_a_backlog_although_another_tablet_has_save
 @case("held", "HASP-1")
 def strict_commit_is_confirmed_beside_a_backlog_after_another_tablet_has_saved_short_reports(f):
     strict_commit_beside_a_backlog(f, 50)
+
+
+@expected_failure
+@case("promise", "HASP-1")
+def alarm_passes_a_backlog_although_another_tablet_has_saved_long_reports(f):
+    """With 900 words, the reports' index entries are too much for a group commit."""
+    alarm_beside_a_backlog(f, 900)

@@ -16,6 +16,7 @@ use super::Database;
 use crate::conflicts::removals::escrow::Escrow;
 use crate::conflicts::removals::second_hand;
 use crate::derive::StoredSchema;
+use crate::derive::closing::Signs;
 use crate::errors::to_store;
 use crate::interrupt::Interrupt;
 use crate::read::snapshot::Snapshot;
@@ -23,6 +24,7 @@ use crate::read::snapshot::Snapshot;
 /// See [`Store::precede_merges`].
 pub(super) fn save_before_merge(store: &Store, mut preview: Preview) -> siding_store::Result<()> {
     let stored = store.snapshot();
+    Signs::note_own_releases(&stored, store.node())?;
     if *stored.holdings() != ScopeSet::Everything {
         return Ok(());
     }

@@ -26,8 +26,8 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use siding_members::RELEASES;
 use siding_store::{
-    Cell, ColumnId, Derived, Direction, Document, Location, RowId, RowKey, ScopeId, Snapshot,
-    TableId,
+    Cell, ColumnId, Derived, Direction, Document, Location, NodeId, RowId, RowKey, ScopeId,
+    Snapshot, TableId,
 };
 use siding_values::{Error, Result, error};
 
@@ -73,16 +73,32 @@ impl Signs {
             signs.has_had_closed_rows.store(true, Ordering::Relaxed);
         }
         if stored.row_count(RELEASES) > 0 {
-            Self::of(stored).note_release(false);
+            let signs = Self::of(stored);
+            signs.note_release();
+            signs.has_earlier_releases.store(true, Ordering::Relaxed);
         }
         Self::of(stored).private_rows.load(stored)
     }
 
-    pub fn note_release(&self, is_merged: bool) {
+    pub fn note_release(&self) {
         self.has_releases.store(true, Ordering::Relaxed);
-        if !is_merged {
-            self.has_earlier_releases.store(true, Ordering::Relaxed);
+    }
+
+    /// Before a merge: takes in the releases that `node`, whose store this is, has made itself. Deriving cannot tell those from a peer's.
+    pub fn note_own_releases(stored: &Snapshot, node: NodeId) -> siding_store::Result<()> {
+        let earlier = &Self::of(stored).has_earlier_releases;
+        if earlier.load(Ordering::Relaxed) || stored.row_count(RELEASES) == 0 {
+            return Ok(());
         }
+        for row in stored.rows(RELEASES).documents() {
+            let (_, row) = row?;
+            for cell in row.columns() {
+                if stored.written_by(&row, cell)? == Some(node) {
+                    earlier.store(true, Ordering::Relaxed);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Notes a row that is, or may be, being replaced by its successor, and tells whether it did. Only a release lets

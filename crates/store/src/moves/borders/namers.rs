@@ -121,15 +121,19 @@ impl Namers {
             let kept = newest[lane];
             dropped.extend(named.filter(|it| matter(it.0) && kept.reach(it.0, it.1).is_none()));
         }
-        let lapse = |(origin, naming): (ScopeId, Naming)| {
-            let unchanged = self.in_scope(naming.by);
+        let remaining_in = |scope| {
+            let unchanged = self.in_scope(scope);
             let unchanged = unchanged.filter(|(lane, _)| !newest.contains_key(lane));
-            let changed = newest.iter().filter(|(lane, _)| lane.0 == naming.by);
-            let remaining = unchanged.map(|it| it.1).chain(changed.map(|it| *it.1));
+            let changed = newest.iter().filter(|(lane, _)| lane.0 == scope);
+            Vec::from_iter(unchanged.map(|it| it.1).chain(changed.map(|it| *it.1)))
+        };
+        let mut remaining = BTreeMap::new();
+        let lapse = |(origin, naming): (ScopeId, Naming)| {
+            let heads = (remaining.entry(naming.by)).or_insert_with(|| remaining_in(naming.by));
             Lapse {
                 origin,
                 naming,
-                left: remaining.filter_map(|it| it.reach(origin, naming)).max(),
+                left: heads.iter().filter_map(|it| it.reach(origin, naming)).max(),
             }
         };
         dropped.into_iter().map(lapse).collect()
