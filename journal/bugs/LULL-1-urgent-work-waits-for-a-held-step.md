@@ -2,7 +2,7 @@
 
 **Found by** an independent model-run test of [decoding before merging](../decoding-first.md).
 
-**How it showed.** A tablet with a fifth of a core fetches 1.2 million rows. A mate's insert is early among them, and the depot updates that row urgently. The update showed after 32 s, with the backlog's last row. Before merges were held back it showed after 7 s, with a quarter of them.
+**How it showed.** A tablet with a fifth of a core fetches 1.2 million rows. A mate's insert is early among them, and the depot updates that row urgently. The update showed after 32 s, with the backlog's last row. Before merges were held back it showed after 7 s, with a quarter of them, and 0.7.0 passes too.
 The step that it needs had long arrived. `docs/protocol.md` says that urgent transactions do not wait for the hold.
 
 **Cause.** Read, and the control agrees. A parcel waits outside the inbox until what it rests on shows (`session/courier.rs`, `stage_parcels`), so `is_pressing` (`apply/rush.rs`) never sees it. The step is held for up to 90 s, and is then merged with all later ones.

@@ -3,7 +3,7 @@
 **Found by** an independent model-run test of [decoding before merging](../decoding-first.md).
 
 **How it showed.** A tablet with a disk of 210 MB fetches ten commits of 10,000 rows of 1.5 kB, which fit. On a part of a core it stops at 50,000 or 60,000 rows, with over 110 MB free, and says that it has no room.
-By the code, it asks again after ten minutes. The program from before merges were held back fails too on 0.15 of a core, where steps pile up behind a merge. It passed its one run on 0.3, where today's failed two of three.
+By the code, it asks again after ten minutes. The program from before merges were held back fails too on 0.15 of a core, where steps pile up behind a merge. It passed its one run on 0.3, where today's failed two of three. 0.7.0 fails on 0.15 too.
 
 **Cause.** Read, and the control agrees. A tablet merges all the steps that wait at once. The hold's guard reckons with 1,024 bytes a row, whatever has been staged (`ROOM_FOR_EACH_ROW` in `replica.rs`), and the portion takes no account of room (`earliest` in `apply/scheduler.rs`).
 When the merge fails, every step is thrown away, and none is tried alone (`abandon_merge` in `staging/shortage.rs`).

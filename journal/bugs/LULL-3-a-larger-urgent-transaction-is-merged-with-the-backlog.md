@@ -2,7 +2,7 @@
 
 **Found by** an independent model-run test of [decoding before merging](../decoding-first.md).
 
-**How it showed.** A tablet with a fifth of a core has received over half of 1.2 million rows when the depot inserts 1,000 urgently. They showed after 18 s, behind 1.1 million rows of the backlog. Before merges were held back that was 7 s and 340,000.
+**How it showed.** A tablet with a fifth of a core has received over half of 1.2 million rows when the depot inserts 1,000 urgently. They showed after 17 to 18 s, behind 550,000 to 1.1 million rows of the backlog. Before merges were held back that was 7 s and 340,000.
 `docs/protocol.md` says that urgent transactions do not wait.
 
 **Cause.** Read, and the control agrees. It is too large for the small turn. `is_pressing` (`apply/rush.rs`) then ends the hold for all that waits, and `earliest` (`apply/scheduler.rs`) makes one merge of the parcel and the held steps. That merge still pauses for frames, as does one that the parcel has to wait for.

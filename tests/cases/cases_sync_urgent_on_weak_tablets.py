@@ -2,7 +2,7 @@
 import time
 
 from fleet import until
-from rig import Profile, case, expected_failure
+from rig import Profile, by_hand, case, expected_failure
 from steps_backlogs import URGENT
 from steps_weak_tablets import weak
 
@@ -61,10 +61,11 @@ def passes_what_has_arrived(f, count):
     f.require(shown, "ahead: the urgent transaction never shows")
     waited = f"it took {time.monotonic() - began:.0f} s, and {shown[1] - before} rows of the backlog were merged first"
     f.note(waited)
-    f.expect(shown[1] - before < COMMITS * ROWS / 2, f"ahead: {waited}")
+    f.expect(shown[1] - before < COMMITS * ROWS * 0.36, f"ahead: {waited}")
 
 
 @expected_failure
+@by_hand("how much has been held varies with the load")
 @case("promise", "LULL-3")
 def urgent_transaction_of_a_thousand_rows_passes_a_weak_tablets_backlog(f):
     passes_what_has_arrived(f, 1000)
