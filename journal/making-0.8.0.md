@@ -61,4 +61,40 @@ TITHE-1, LEDGE-2, USHER-2 and SPUR-5 were not, and SPUR-1 was a gap in a new gua
 | `nodes_agree_with_a_model_of_the_merge_rule` | **Not known.** It failed once on an overloaded machine, and its message was cut off. It then passed 12 times. |
 | `a_lost_log_with_only_local_rows_is_listed_although_...` | **Not known.** It failed once on an unfinished build, and passed 324 times on another. |
 
+## The speed work, and what its tests found
+
+The designs are those of [two depots](two-depots.md), [decoding first](decoding-first.md), [the merge](merge-caches.md), [periods](period-costs.md), [the commit lock](commit-lock.md) and [compaction in steps](compaction-in-steps.md).
+[The runs at full size](where-the-time-goes.md#the-tables-for-080) say what they gain. Each group of changes then had a model of its own to break it, for 20 to 30 minutes on an overloaded machine.
+
+| Tested | Bugs | Found | Caused by the changes |
+| --- | --- | --- | --- |
+| Two depots, with a record of clients under faults | | 0 | 0 |
+| Starved tablets | LULL | 3 | 2 |
+| The commit lock and the merge | HASP | 1 | 1 |
+| Full disks | CRAMP | 5 | 3 |
+| Scopes, moves and delivery | VERGE | 3 | 0, and one unknown |
+| Wipes, marks and kept attachments | TOKEN | 7 | 1 |
+| Totals, drops, the export and earlier views | TARE | 15 | 7 |
+
+The worst was found by none of them, but by an old case in the full run: [LATCH-1](bugs/LATCH-1-a-rehearsed-release-passed-for-a-peers.md) lost 21,000 rows. The fixes of PLUG-1 and LEDGE-7 were undone.
+
+| Test that failed | Cause |
+| --- | --- |
+| `a_revoked_node_is_unhealthy_even_offline_until_it_joins_again` | It wrote on a revoked depot, which the fix of YARD-2 refuses. |
+| The fault run with two releases | Upgraded depots keep deleted attachments for 30 days while a full depot of 0.7.0 cannot state its history. The run now waits that long there. |
+| `the_thiefs_forgeries_meet_real_rows` | A change to relays sent its seeds down other paths, on which too few forgeries met a row. That change was narrowed, to relays that were passed on. |
+| `full_depot_does_not_wait_for_a_revoked_author_whose_lane_it_has` | One run in three spoilt the segment of rows that had been deleted. |
+
+**A build that mixed two people's code.** Worktrees shared the compiler's incremental cache by hard links, and it rewrites some of those files in place. That cost each about ten minutes.
+
+**Leads that were only read.**
+
+- When a group commit is tried again one by one, a commit whose ticket is closed already may be missing from the undecided ones of the head before it.
+- A small merge with a move waits for `moves_turn` while it holds the scheduler's small turn, as in HASP-1.
+- A peer that offers a single row of a lost peer's transfer takes all of it over, which might bring CREW-13 back.
+- The window in which a stale copy of a tablet goes unnoticed is about a round trip wider.
+- Another depot's batches, perhaps with a revocation, can wait for 20 s behind frames that it has passed on.
+- A revoked depot's unused invites admit nodes again once it has rejoined.
+- To make a table local and drop it in one transaction lists rows that were in sync. 0.7.0 is likely to do so too.
+
 [The second readings](second-readings-0.8.md) have each check that was changed, and those that are still loose.
