@@ -1,5 +1,5 @@
 """A total that a BEFORE trigger puts into another field of its row."""
-from rig import case, expected_failure
+from rig import case
 
 
 def stock_with_trigger(body):
@@ -15,7 +15,6 @@ def count_shelves(f, *conditions):
     f.expect(depot.rows("SELECT qty, seen FROM stock") == [(50, 100)] * 2, f"a-sent-value-sets: the updates give {states}")
 
 
-@expected_failure
 @case("stuck", "TARE-4")
 def total_that_a_trigger_left_in_one_row_does_not_count_against_the_next_row(f):
     count_shelves(f, "true")
@@ -37,7 +36,6 @@ def take_five_from_what_is_returned(f, value):
     f.expect(states == ["0A000"] * 2 or qty == 90, f"adds-or-refuses: {qty} are left after {states}")
 
 
-@expected_failure
 @case("loss", "TARE-5")
 def total_that_a_trigger_puts_into_a_returned_field_adds_or_is_refused(f):
     take_five_from_what_is_returned(f, "0")
@@ -60,7 +58,6 @@ def take_five_in_the_next_trigger(f, body):
     f.expect(states == ["0A000"] * 2 or qty == 90, f"adds-or-refuses: {qty} are left after {states}")
 
 
-@expected_failure
 @case("loss", "TARE-14")
 def total_that_a_trigger_returns_in_a_copy_of_its_row_adds_or_is_refused(f):
     take_five_in_the_next_trigger(f, "DECLARE r stock := NEW; BEGIN r.seen := OLD.qty; RETURN r; END")
@@ -78,7 +75,6 @@ def merge_a_count(f, clause):
     f.expect(depot.rows("SELECT qty FROM stock") == [(50,)] * 2, f"a-sent-value-sets: the merge gives {state}")
 
 
-@expected_failure
 @case("stuck", "TARE-15")
 def trigger_passes_on_a_count_that_a_merge_with_a_delete_clause_has_set(f):
     merge_a_count(f, "WHEN MATCHED AND n = 0 THEN DELETE")
@@ -87,3 +83,42 @@ def trigger_passes_on_a_count_that_a_merge_with_a_delete_clause_has_set(f):
 @case("held")
 def trigger_passes_on_a_count_that_a_merge_with_no_delete_clause_has_set(f):
     merge_a_count(f, "")
+
+
+@case("held")
+def total_that_a_trigger_leaves_is_refused_on_each_way_back(f):
+    depot = f.add("depot")
+    depot.run(stock_with_trigger("NEW.seen := OLD.qty"))
+    depot.run(["CREATE FUNCTION put(n int) RETURNS int LANGUAGE sql AS 'UPDATE stock SET qty = n - 5 WHERE id = 2 RETURNING 0'"])
+    first = "UPDATE stock SET seen = 0 WHERE id = 1 RETURNING"
+    take = "UPDATE stock SET qty = r.seen - 5"
+    for sql in [f"{first} put(seen)", f"WITH r AS ({first} seen) {take} FROM r WHERE id = 2",
+                f"DO 'DECLARE r record; BEGIN FOR r IN {first} * LOOP {take} WHERE id = 1; END LOOP; END'"]:
+        state = depot.state(sql)
+        f.expect(state == "0A000", f"adds-or-refuses: {sql} gives {state}")
+    depot.run(["CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM put(NEW.seen); RETURN NULL; END'",
+               "CREATE TRIGGER pass AFTER UPDATE OF seen ON stock FOR EACH ROW EXECUTE FUNCTION pass()"])
+    state = depot.state(f"{first} id")
+    f.expect(state == "0A000", f"adds-or-refuses: an AFTER trigger gives {state}")
+
+
+@case("held")
+def total_that_a_trigger_returns_in_a_row_of_its_own_adds_or_is_refused(f):
+    take_five_in_the_next_trigger(f, "RETURN ROW(NEW.id, NEW.qty, OLD.qty)::stock")
+
+
+@case("held")
+def count_still_sets_behind_a_trigger_that_returns_new_or_else_old(f):
+    depot = f.add("depot")
+    depot.run(stock_with_trigger("RETURN coalesce(NEW, OLD)"))
+    state = depot.state("DO 'DECLARE n int; BEGIN UPDATE stock SET seen = 50 WHERE id = 1 RETURNING seen INTO n; UPDATE stock SET qty = n; END'")
+    f.expect(depot.rows("SELECT qty FROM stock") == [(50,)] * 2, f"a-sent-value-sets: the block gives {state}")
+
+
+@case("held")
+def function_of_a_stored_field_sets_each_row_whatever_a_trigger_left_in_the_last(f):
+    depot = f.add("depot")
+    depot.run(stock_with_trigger("NEW.seen := OLD.qty"))
+    depot.run(["CREATE FUNCTION counted(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN coalesce(n, 50); END'"])
+    state = depot.state("UPDATE stock SET qty = counted(seen), seen = 0 RETURNING seen")
+    f.expect(depot.rows("SELECT qty FROM stock") == [(50,)] * 2, f"a-stored-value-sets: the update gives {state}")

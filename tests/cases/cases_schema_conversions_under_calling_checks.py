@@ -1,5 +1,5 @@
 """A change of type of a column whose check calls a user's function."""
-from rig import case, expected_failure
+from rig import case
 
 
 def convert(f, conversion):
@@ -10,7 +10,6 @@ def convert(f, conversion):
     f.expect(state is None, f"as-postgresql: the change fails with {state}")
 
 
-@expected_failure
 @case("stuck", "TARE-2")
 def column_whose_check_calls_a_function_is_converted_within_its_type(f):
     convert(f, "varchar(9) USING trim(code)")

@@ -92,6 +92,9 @@ pub trait Host: Context {
         false
     }
 
+    /// Told before the first BEFORE or INSTEAD OF trigger of each row.
+    fn begin_triggered_row(&self, _relation: Oid, _event: crate::Event) {}
+
     /// Whether a trigger's `WHEN` condition holds.
     fn trigger_condition_holds(&self, firing: Firing) -> Result<bool>;
 

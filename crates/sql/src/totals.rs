@@ -6,6 +6,7 @@
 //! Each plan says what its values are [made of](siding_query::TotalFlows). A value that is stored, or that a client has sent, is
 //! only a value.
 
+mod left_in_rows;
 mod own_total;
 
 use std::cell::RefCell;
@@ -13,12 +14,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 use std::rc::Rc;
 
-use siding_query::{Operand, Prepared, Recipe, SumInRow};
+use siding_query::{Event, Operand, Prepared, Recipe, SumInRow};
 
-use siding_tables::catalog::{MergePolicy, Timing, Trigger};
+use siding_tables::catalog::{MergePolicy, Trigger};
 use siding_tables::{Catalog, Oid};
 
+use self::left_in_rows::LeftInRows;
 use self::own_total::{OwnTotal, RETURNED, Source};
+
+/// The slot of a trigger's new row.
+const NEW: usize = 0;
 
 /// The columns whose totals a value may be made of.
 type Columns = BTreeSet<Oid>;
@@ -31,6 +36,10 @@ pub struct Totals(RefCell<Call>);
 struct Call {
     variables: Variables,
     returned: Columns,
+    /// The same field by field, in the slot of NEW.
+    returned_row: Variables,
+    /// Whether that is a choice between NEW and something else, as `coalesce(NEW, OLD)` is.
+    may_return_new: bool,
     /// For a trigger, its rows as it was given them. Its transition tables have the same.
     trigger_rows: Variables,
     /// The OIDs of those tables: of the old rows, and of the new.
@@ -56,8 +65,7 @@ struct Statement {
     results: BTreeMap<Oid, Columns>,
     /// What the triggers that it has fired for other rows than updated ones have returned.
     from_triggers: Columns,
-    /// For each relation, what its triggers have left in the rows that they pass on to the next.
-    left_in_new: BTreeMap<Oid, Variables>,
+    left_in_rows: LeftInRows,
     /// Set for an EXECUTE: its text, and what it has after USING.
     dynamic: Option<(Columns, Variables)>,
 }
@@ -66,6 +74,7 @@ struct Statement {
 pub struct OpenQuery {
     parameters: Variables,
     results: BTreeMap<Oid, Columns>,
+    left_in_rows: LeftInRows,
 }
 
 impl Variables {
@@ -95,6 +104,7 @@ impl Call {
             columns.extend(variables.get(*slot, *field));
         }
         columns.extend(self.in_transition_tables(recipe));
+        columns.extend(self.statement.left_in_rows.returned_in(recipe));
         for function in &recipe.functions {
             columns.extend(self.statement.results.get(function).into_iter().flatten());
         }
@@ -121,6 +131,7 @@ impl Call {
             .filter_map(|it| statement.results.get(it));
         let mut is_in_doubt =
             recipe.totals.contains(&total.column) || results.any(|it| it.contains(&total.column));
+        is_in_doubt |= (statement.left_in_rows.returned_in(recipe)).contains(&total.column);
         if statement.dynamic.is_some() {
             is_in_doubt |= self.columns_in(recipe).contains(&total.column);
         }
@@ -169,6 +180,39 @@ impl Call {
             }
         }
         self.own_totals = totals;
+    }
+
+    /// Takes the latest plan's result for the row that a trigger returns.
+    fn note_returned_row(&mut self) {
+        let plan = self.statement.latest_plan.as_ref();
+        let Some(recipe) = plan.and_then(|it| it.total_flows().outputs.first()) else {
+            return;
+        };
+        self.may_return_new = recipe.in_choices.contains(&(NEW, None));
+        let mut row = Variables::default();
+        match recipe.copied {
+            Some(from) => {
+                let fields = self.statement.parameters.0.iter().filter(|it| it.0 == from);
+                row.0.extend(fields.map(|it| (NEW, it.1, it.2)));
+            }
+            None => row.add(NEW, None, self.columns_in(recipe)),
+        }
+        self.returned_row = row;
+    }
+
+    /// What a trigger has put into the row that it passes on, which differs from the one that it was given in the `changed` fields.
+    fn left_in_row(&self, changed: impl FnOnce() -> Vec<usize>) -> Variables {
+        let mut left = Variables::default();
+        if self.may_return_new {
+            for field in changed() {
+                left.add(NEW, Some(field), self.returned.clone());
+            }
+        } else {
+            left.clone_from(&self.returned_row);
+        }
+        (left.0).extend(self.variables.0.iter().filter(|it| it.0 == NEW));
+        left.0.retain(|it| !self.trigger_rows.0.contains(it));
+        left
     }
 
     /// Those in one column of the latest plan's result, or else in all.
@@ -228,6 +272,7 @@ impl Totals {
         OpenQuery {
             parameters: dynamic.unwrap_or(&statement.parameters).clone(),
             results: statement.results.clone(),
+            left_in_rows: statement.left_in_rows.clone(),
         }
     }
 
@@ -236,6 +281,7 @@ impl Totals {
         self.note_plan(plan);
         let statement = &mut self.0.borrow_mut().statement;
         statement.parameters.clone_from(&query.parameters);
+        statement.left_in_rows.extend(&query.left_in_rows);
         for (function, columns) in &query.results {
             let results = statement.results.entry(*function).or_default();
             results.extend(columns);
@@ -276,12 +322,20 @@ impl Totals {
         variables
     }
 
+    /// [`siding_query::Host::begin_triggered_row`].
+    pub fn begin_row(&self, relation: Oid, event: Event) {
+        let statement = &mut self.0.borrow_mut().statement;
+        statement.left_in_rows.begin_row(relation, event);
+    }
+
     /// Runs the `function` of a `trigger`, with these [rows](Self::trigger_rows). Also tells, for each of `sums`, whether the row that it returns adds to that.
+    /// `changed` lists the fields in which that row differs from the one that it was given.
     pub fn in_trigger<T>(
         &self,
         (trigger, function, variables): (&Trigger, Oid, Variables),
         transition_tables: [Oid; 2],
         sums: &[SumInRow],
+        changed: impl FnOnce(&T) -> Vec<usize>,
         run: impl FnOnce() -> T,
     ) -> (T, Vec<Option<bool>>) {
         let totals = Vec::from_iter(sums.iter().map(|it| OwnTotal::new(it, &variables)));
@@ -293,8 +347,7 @@ impl Totals {
             let outcome = run();
             let call = &mut *self.0.borrow_mut();
             returned.clone_from(&call.returned);
-            let added = call.variables.0.difference(&call.trigger_rows.0);
-            left.0.extend(added.filter(|(slot, ..)| *slot == 0));
+            left = call.left_in_row(|| changed(&outcome));
             let totals = take(&mut call.own_totals);
             (outcome, totals.iter().map(OwnTotal::adds).collect())
         });
@@ -302,10 +355,7 @@ impl Totals {
         if sums.is_empty() {
             statement.from_triggers.extend(returned);
         }
-        if trigger.timing == Timing::Before && !left.0.is_empty() {
-            let known = statement.left_in_new.entry(trigger.table).or_default();
-            known.0.extend(left.0);
-        }
+        statement.left_in_rows.add(trigger, &left);
         outcome
     }
 
@@ -314,8 +364,9 @@ impl Totals {
         self.0.borrow().statement.from_triggers.contains(&column)
     }
 
-    /// NEW and OLD of a trigger on `relation` that the running plan fires, in the first two slots.
-    pub fn trigger_rows(&self, catalog: &Catalog, relation: Oid) -> Variables {
+    /// NEW and OLD of a `trigger` that the running plan fires, in the first two slots.
+    pub fn trigger_rows(&self, catalog: &Catalog, trigger: &Trigger) -> Variables {
+        let relation = trigger.table;
         let (call, mut variables) = (self.0.borrow(), Variables::default());
         let mut is_planned = false;
         if let Some(plan) = &call.statement.latest_plan {
@@ -341,7 +392,7 @@ impl Totals {
                 }
             }
         }
-        if let Some(left) = call.statement.left_in_new.get(&relation) {
+        if let Some(left) = call.statement.left_in_rows.shown_to(trigger) {
             variables.0.extend(&left.0);
         }
         variables
@@ -392,6 +443,7 @@ impl Totals {
     pub fn note_return(&self, slots: &[usize]) {
         let call = &mut *self.0.borrow_mut();
         call.returned.extend(call.latest(None));
+        call.note_returned_row();
         call.assign_own_totals((RETURNED, None), None);
         for slot in slots {
             call.returned.extend(call.variables.get(*slot, None));

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use siding_tables::Oid;
 use siding_tables::catalog::{Column, MergePolicy};
+use siding_tables::{Catalog, Oid};
 use siding_values::{Expr, ExprKind};
 
 use super::Origins;
@@ -41,6 +41,8 @@ pub struct Recipe {
     pub copied: Option<usize>,
     /// The columns of relations that are not stored, such as a trigger's transition tables: each relation with the position.
     pub virtual_columns: BTreeSet<(Oid, usize)>,
+    /// In the same form, the columns of written rows that RETURNING gives. A trigger may have filled them.
+    pub returned_columns: BTreeSet<(Oid, usize)>,
     /// The users' functions.
     pub functions: BTreeSet<Oid>,
 }
@@ -99,6 +101,7 @@ impl TotalFlows {
                 bound,
                 origins,
                 virtual_columns: &virtual_columns,
+                writes: &writes,
             }
         };
 
@@ -115,7 +118,10 @@ impl TotalFlows {
         }
         while let Some(part) = expressions.pop() {
             if let Some(function) = tracer.users_function(part) {
-                let arguments = part.children().into_iter().map(|it| tracer.recipe([it]));
+                let arguments = part
+                    .children()
+                    .into_iter()
+                    .map(|it| tracer.recipe_in(Some(part), [it]));
                 flows.calls.push((function, arguments.collect()));
             }
             expressions.extend(part.children());
@@ -145,6 +151,7 @@ impl TotalFlows {
         }
         let before = Vec::from_iter((write.first..write.row_id()).map(|it| tracer.column(it)));
         let before = &before;
+        let acts_on_itself = may_act_on_itself(&tracer.bound.catalog, relation);
         let after = |position: usize| {
             write.all_clauses().filter_map(move |it| match &it.action {
                 Action::Insert(values) => Some(&values[position]),
@@ -153,7 +160,7 @@ impl TotalFlows {
                     Some(assigned.map_or(&before[position], |(_, value)| value))
                 }
                 // It may set off an action that updates other rows of its table.
-                Action::Delete => Some(&before[position]),
+                Action::Delete => acts_on_itself.then(|| &before[position]),
                 Action::Nothing => None,
             })
         };
@@ -169,6 +176,16 @@ impl TotalFlows {
     }
 }
 
+/// Whether foreign keys lead from `table` back to it, directly or through others.
+fn may_act_on_itself(catalog: &Catalog, table: Oid) -> bool {
+    let (mut parents, mut reached) = (vec![table], BTreeSet::new());
+    while let Some(parent) = parents.pop() {
+        let children = catalog.references_to(parent).iter().map(|it| it.table);
+        parents.extend(children.filter(|it| reached.insert(*it)));
+    }
+    reached.contains(&table)
+}
+
 fn is_total(column: &Column) -> bool {
     column.merge == Some(MergePolicy::SumOrSet)
 }
@@ -178,6 +195,7 @@ struct Tracer<'a> {
     origins: Origins<'a>,
     /// What each slot that a virtual relation fills is, as in [`Recipe::virtual_columns`].
     virtual_columns: &'a BTreeMap<Slot, (Oid, usize)>,
+    writes: &'a [&'a Write],
 }
 
 impl<'a> Tracer<'a> {
@@ -193,6 +211,18 @@ impl<'a> Tracer<'a> {
     }
 
     fn recipe<'v>(&self, values: impl IntoIterator<Item = &'v Expr>) -> Recipe
+    where
+        'a: 'v,
+    {
+        self.recipe_in(None, values)
+    }
+
+    /// The same for values that may be the arguments of a `call`.
+    fn recipe_in<'v>(
+        &self,
+        call: Option<&Expr>,
+        values: impl IntoIterator<Item = &'v Expr>,
+    ) -> Recipe
     where
         'a: 'v,
     {
@@ -223,6 +253,16 @@ impl<'a> Tracer<'a> {
         }
         let of_slot = |slot| self.virtual_columns.get(slot).copied();
         recipe.virtual_columns = slots.iter().filter_map(of_slot).collect();
+        for write in self.writes {
+            let has_call =
+                |value: &Expr| call.is_some_and(|call| value.any(&mut |it| std::ptr::eq(it, call)));
+            let mut returning = write.returning.iter();
+            if returning.any(|it| slots.contains(&it.0) || has_call(&it.1)) {
+                let written = slots.range(write.first..write.row_id());
+                let columns = written.map(|it| (write.target.oid(), it - write.first));
+                recipe.returned_columns.extend(columns);
+            }
+        }
         recipe
     }
 }

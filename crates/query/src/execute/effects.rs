@@ -157,6 +157,9 @@ impl Writer {
         new: &mut Vec<Value>,
         sums: &[SumInRow],
     ) -> Result<bool> {
+        if self.firings(timing, true).next().is_some() {
+            host.begin_triggered_row(self.target.oid(), self.event);
+        }
         for firing in self.firings(timing, true) {
             let has_new = self.event != Event::Delete;
             if let (WriteTarget::Table(table), Event::Update) = (&self.target, self.event) {

@@ -191,6 +191,15 @@ fn note_verdicts(sums: &[SumInRow], verdicts: Vec<Option<bool>>, [given, returne
     }
 }
 
+fn changed_fields([given, returned]: [&Value; 2]) -> Vec<usize> {
+    let Some((given, returned)) = given.as_record().zip(returned.as_record()) else {
+        return Vec::new();
+    };
+    let pairs = given.values.iter().zip(&returned.values).enumerate();
+    let changed = pairs.filter(|(_, (a, b))| !a.is_identical(b));
+    changed.map(|(field, _)| field).collect()
+}
+
 fn row_variables() -> Vec<Variable> {
     VARIABLES[..2]
         .iter()
@@ -237,7 +246,7 @@ impl Runner {
         if !is_tested && !self.condition_holds(trigger, row_type, &rows)? {
             return Ok(firing.new.or(firing.old).map(<[Value]>::to_vec));
         }
-        let totals = (self.session.totals).trigger_rows(&self.catalog(), trigger.table);
+        let totals = (self.session.totals).trigger_rows(&self.catalog(), trigger);
         if self.is_deferred(trigger) {
             self.check_unconfined("fire deferred trigger")?;
             let (trigger, row_type) = (Arc::clone(trigger), row_type.clone());
@@ -384,6 +393,7 @@ impl Runner {
                 (trigger, function.oid, in_rows),
                 TRANSITION_TABLES,
                 sums,
+                |it: &Result<Value>| changed_fields([&given, it.as_ref().unwrap_or(&given)]),
                 run,
             );
             note_verdicts(sums, verdicts, [&given, result.as_ref().unwrap_or(&given)]);

@@ -262,6 +262,10 @@ impl Host for Runner {
         !is_stored && self.is_off_path_beside_a_namesake(name)
     }
 
+    fn begin_triggered_row(&self, relation: Oid, event: siding_query::Event) {
+        self.session.totals.begin_row(relation, event);
+    }
+
     fn has_trigger_returned_total(&self, column: Oid) -> bool {
         self.session.totals.has_trigger_returned(column)
     }

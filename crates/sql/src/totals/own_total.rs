@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 use siding_query::{Operand, SumInRow};
 use siding_tables::Oid;
 
-use super::Variables;
+use super::{NEW, Variables};
 
-const NEW: usize = 0;
 const OLD: usize = 1;
 /// No variable has this slot.
 pub(super) const RETURNED: usize = usize::MAX;

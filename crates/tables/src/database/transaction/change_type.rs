@@ -8,8 +8,7 @@ use std::sync::Arc;
 
 use siding_store::{ColumnId, RowId};
 use siding_values::{
-    Category, Context, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, builtins, cell,
-    error,
+    Category, Context, Expr, ExprKind, Result, Type, Value, Volatility, builtins, cell, error,
 };
 
 use super::commit::SweepKind;
@@ -128,7 +127,7 @@ impl Transaction {
         if let Some(formula) = formula {
             self.fence_children(old, formula, context)?;
         }
-        self.validate_column(old, position, postponed, &NoSession)
+        self.validate_column(old, position, postponed, context)
     }
 
     /// Writes what `convert` makes of each row of `before`, where the column would not read that anyway.
