@@ -2,7 +2,7 @@
 import time
 
 from fleet import until
-from rig import Profile, case, expected_failure
+from rig import Profile, case
 from steps_backlogs import URGENT
 from steps_weak_tablets import weak
 
@@ -36,7 +36,6 @@ def passes_a_backlog(f, urgent_sql):
     f.expect(shown[1] < COMMITS * ROWS * 0.75, f"ahead: it showed only with {shown[1]} of the backlog's {COMMITS * ROWS} rows")
 
 
-@expected_failure
 @case("promise", "LULL-1")
 def urgent_update_of_an_early_row_passes_the_rest_of_a_weak_tablets_backlog(f):
     passes_a_backlog(f, "UPDATE restrictions SET mph = 20 WHERE id = 0")
@@ -64,7 +63,6 @@ def passes_what_has_arrived(f, count):
     f.expect(shown[1] - before < COMMITS * ROWS / 2, f"ahead: {waited}")
 
 
-@expected_failure
 @case("promise", "LULL-3")
 def urgent_transaction_of_a_thousand_rows_passes_a_weak_tablets_backlog(f):
     passes_what_has_arrived(f, 1000)

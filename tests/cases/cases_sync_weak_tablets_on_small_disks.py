@@ -3,7 +3,7 @@ import shutil
 from contextlib import nullcontext
 
 from fleet import until
-from rig import Profile, answer, case, errors, expected_failure
+from rig import Profile, answer, case, errors
 from steps_store import small_disk
 from steps_weak_tablets import weak
 
@@ -34,7 +34,6 @@ def takes_wide_rows(f, share):
         f.expect(shown() == ALL, f"fits: it shows {shown()} forms, with {free} MB free; {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "LULL-2")
 def weak_tablet_takes_a_backlog_of_wide_rows_that_fits_its_disk(f):
     takes_wide_rows(f, share=0.15)

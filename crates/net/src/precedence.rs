@@ -9,7 +9,7 @@
 //! | did not | *starved* | a large merge pauses during each frame, and compaction is put off |
 //! | also left hardly a gap between them | *behind* | no large merge begins, since it would get nowhere and only make one more |
 //!
-//! A depot has `sync/src/apply/rush.rs` instead.
+//! No merge waits while urgent work does, or while the disk is short of room. A depot has `sync/src/apply/rush.rs` instead.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -111,7 +111,8 @@ impl Node {
             return work();
         }
         let (_timing, is_starved) = self.precedence.begin_frame();
-        let _paused = is_starved.then(|| self.store.pause_merges());
+        let pauses = is_starved && self.replica.may_merges_wait();
+        let _paused = pauses.then(|| self.store.pause_merges());
         work()
     }
 }

@@ -25,7 +25,7 @@ use crate::apply::merge::Gain;
 use crate::apply::merge::find_refusal;
 use crate::apply::readiness::Group;
 use crate::apply::readiness::Judge;
-use crate::apply::rush::{Arrivals, Load};
+use crate::apply::rush::{Arrivals, Load, has_room_to_gather};
 use crate::apply::scheduler::{ApplyTurn, Scheduler, total_size};
 use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure};
@@ -59,8 +59,6 @@ use crate::staging::transfer::{Blocker, Transfer, TransferId, TransferState};
 use crate::staging::view::InboxView;
 
 const HIDING_PAUSE: Duration = Duration::from_secs(2);
-/// A few times the bytes that an ordinary row takes while it is merged.
-const ROOM_FOR_EACH_ROW: u64 = 1024;
 
 /// The node's side of sync.
 pub struct Replica {
@@ -94,6 +92,10 @@ pub struct Replica {
     is_alone: AtomicBool,
     is_rush: AtomicBool,
     is_behind: AtomicBool,
+    /// Whether the disk had no room to gather more, when the transfers were last judged.
+    is_cramped: AtomicBool,
+    /// Each session has a clone while a parcel from its peer has yet to be applied.
+    parcels_awaited: Arc<()>,
     /// How many large frames it is encoding, if it is a tablet.
     encodings: AtomicUsize,
     /// Whether a quarter of a portion was ready, when the transfers were last judged.
@@ -188,6 +190,8 @@ impl Replica {
             is_alone: AtomicBool::new(false),
             is_rush: AtomicBool::new(false),
             is_behind: AtomicBool::new(false),
+            is_cramped: AtomicBool::new(false),
+            parcels_awaited: Arc::default(),
             encodings: AtomicUsize::new(0),
             has_backlog: AtomicBool::new(false),
             store,
@@ -270,14 +274,30 @@ impl Replica {
         outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
-    /// With so many `rows` ready to merge.
-    fn load(&self, rows: u64) -> Load {
-        // One large merge must not fail on a disk that has room for several smaller ones.
-        let has_room = || {
-            let free = siding_store::free_bytes(&self.config.staging_directory);
-            free.is_none_or(|free| rows < free / ROOM_FOR_EACH_ROW)
-        };
-        if self.is_behind.load(Ordering::Relaxed) && has_room() {
+    /// Has no merge wait for frames until the result is dropped, since a parcel may rest on any of them.
+    pub(crate) fn await_parcel(&self) -> Arc<()> {
+        let awaited = self.parcels_awaited.clone();
+        if self.is_behind.load(Ordering::Relaxed) {
+            self.inbox.lock().mark_changed();
+            (self.wake)();
+        }
+        awaited
+    }
+
+    fn is_parcel_awaited(&self) -> bool {
+        Arc::strong_count(&self.parcels_awaited) > 1
+    }
+
+    /// Whether a tablet's merges may wait for its frames. They may not while urgent work waits, or the disk is short of room.
+    pub fn may_merges_wait(&self) -> bool {
+        !self.is_parcel_awaited() && !self.is_cramped.load(Ordering::Relaxed)
+    }
+
+    fn load(&self) -> Load {
+        let is_behind = self.is_behind.load(Ordering::Relaxed);
+        if is_behind && self.is_parcel_awaited() {
+            Load::Hurried
+        } else if is_behind && self.may_merges_wait() {
             Load::Behind
         } else if self.encodings.load(Ordering::Relaxed) > 0 {
             Load::Sending
@@ -517,11 +537,12 @@ impl Replica {
         let small_rows = self.store.options().small_rows as u64;
         let scheduler = &mut schedule.scheduler;
         let limits = (small_rows, role.is_depot());
-        let arrivals = Arrivals::new(
-            &view.transfers,
-            self.load(total_size(&ready.transfers)),
-            now,
-        );
+        let is_gathering = !role.is_depot() && view.transfers.iter().any(|it| it.is_large);
+        let free = is_gathering.then(|| siding_store::free_bytes(staging));
+        let free = free.flatten().unwrap_or(u64::MAX);
+        let is_cramped = !has_room_to_gather(&view.transfers, free);
+        self.is_cramped.store(is_cramped, Ordering::Relaxed);
+        let arrivals = Arrivals::new(&view.transfers, self.load(), free, now);
         let ready = (ready, &arrivals);
         let Some((group, turn)) = scheduler.choose(&judge, ready, &self.config, limits)? else {
             return Ok(None);

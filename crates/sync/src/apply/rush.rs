@@ -28,6 +28,11 @@ const PATIENCE_BEHIND: Duration = Duration::from_secs(90);
 /// About what a good link takes to pass one row on.
 const ROW_TIME: Duration = Duration::from_micros(20);
 
+/// A few times the bytes that an ordinary row takes while it is merged.
+const ROOM_FOR_EACH_ROW: u64 = 1024;
+/// A tablet merges no more steps together than leave it so many times their bytes free.
+const ROOM_FOR_EACH_BYTE: u64 = 4;
+
 /// What else the node's cores are wanted for.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Load {
@@ -38,21 +43,26 @@ pub(crate) enum Load {
     Sending,
     /// It is a tablet, and large frames take all of its time.
     Behind,
+    /// The same, but a parcel waits.
+    Hurried,
 }
 
 /// The scopes that more is coming for.
 pub(crate) struct Arrivals {
     scopes: BTreeSet<ScopeId>,
     load: Load,
+    /// The bytes that a tablet's disk has left.
+    free: u64,
     now: Instant,
 }
 
 impl Arrivals {
-    pub(crate) fn new(transfers: &Transfers, load: Load, now: Instant) -> Self {
+    pub(crate) fn new(transfers: &Transfers, load: Load, free: u64, now: Instant) -> Self {
         let arriving = transfers.iter().filter(|it| is_arriving(it));
         Self {
             scopes: arriving.map(main_scope).collect(),
             load,
+            free,
             now,
         }
     }
@@ -61,11 +71,20 @@ impl Arrivals {
         self.scopes.contains(&scope)
     }
 
+    pub(crate) fn load(&self) -> Load {
+        self.load
+    }
+
+    /// The staged bytes that a tablet has room to merge at once.
+    pub(crate) fn portion_bytes(&self) -> u64 {
+        self.free / ROOM_FOR_EACH_BYTE
+    }
+
     /// Leaves out of `ready` what is to wait for the rest of its scope, or for this node's own rows.
     pub(crate) fn put_off(&self, ready: &mut Vec<&Transfer>) {
         let all_scopes = || ready.iter().map(|it| main_scope(it)).collect();
         let (mut scopes, patience) = match self.load {
-            Load::Light => return,
+            Load::Light | Load::Hurried => return,
             Load::Rush => (self.scopes.clone(), PATIENCE),
             Load::Sending => (all_scopes(), PATIENCE),
             Load::Behind if ready.iter().any(|it| is_pressing(it)) => return,
@@ -78,6 +97,15 @@ impl Arrivals {
         }
         ready.retain(|it| !it.is_large || !scopes.contains(&main_scope(it)));
     }
+}
+
+/// Whether `free` bytes would do for one merge of `transfers` and as many again.
+pub(crate) fn has_room_to_gather(transfers: &Transfers, free: u64) -> bool {
+    let needs = transfers.iter().map(|it| {
+        let for_rows = it.size().saturating_mul(ROOM_FOR_EACH_ROW);
+        for_rows.max(it.bytes.saturating_mul(2 * ROOM_FOR_EACH_BYTE))
+    });
+    needs.fold(0, u64::saturating_add) <= free
 }
 
 /// By when the next frame of `transfer` should be decoded: once the mates' links have had time for the earlier batches of its scope.

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use siding_store::ScopeId;
 
 use crate::apply::readiness::{Group, Judge};
-use crate::apply::rush::{Arrivals, main_scope};
+use crate::apply::rush::{Arrivals, Load, main_scope};
 use crate::config::Config;
 use crate::error::Result;
 use crate::staging::transfer::Transfer;
@@ -101,11 +101,25 @@ impl Scheduler {
             return Ok(None);
         }
 
+        // Urgent work is not merged with all that has been put off.
+        if matches!(arrivals.load(), Load::Behind | Load::Hurried) {
+            let urgent = waiting.iter().copied().filter(|it| it.manifest.overtakes);
+            let group = judge.largest_group(urgent.collect())?;
+            if !group.transfers.is_empty() {
+                return Ok(Some((group, ApplyTurn::Large)));
+            }
+        }
+
         let steps = waiting.iter().filter(|it| it.manifest.is_step());
         let is_calm = BTreeSet::from_iter(steps.map(|it| it.peer)).len() == 1
             && total_size(&waiting) <= config.portion_rows();
         let portion = if !is_depot {
-            earliest(&waiting, config.portion_rows() * PORTIONS_FOR_ONE_SCOPE)
+            let rows = match arrivals.load() {
+                // The parcel may rest on an early step.
+                Load::Hurried => config.portion_rows() / 4,
+                _ => config.portion_rows() * PORTIONS_FOR_ONE_SCOPE,
+            };
+            earliest(&waiting, rows, arrivals.portion_bytes())
         } else if is_calm {
             self.served.clear();
             without_later_steps(&waiting, config.chunk_positions)
@@ -176,13 +190,15 @@ fn those_that_fit<'a>(transfers: &[&'a Transfer], mut room: u64) -> Vec<&'a Tran
     fitting
 }
 
-/// The first of `transfers`, up to the one with which they come to `rows`.
-fn earliest<'a>(transfers: &[&'a Transfer], rows: u64) -> Vec<&'a Transfer> {
-    let mut taken = 0u64;
+/// The first of `transfers`, up to the one with which they come to `rows`. They end before a further step that would take them over `bytes`.
+fn earliest<'a>(transfers: &[&'a Transfer], rows: u64, bytes: u64) -> Vec<&'a Transfer> {
+    let (mut taken, mut bytes_taken, mut steps) = (0u64, 0u64, 0);
     let has_room = |transfer: &&Transfer| {
         let before = taken;
         taken = taken.saturating_add(transfer.size());
-        before < rows
+        bytes_taken = bytes_taken.saturating_add(transfer.bytes);
+        steps += usize::from(transfer.manifest.is_step());
+        before < rows && (steps <= 1 || bytes_taken <= bytes)
     };
     transfers.iter().copied().take_while(has_room).collect()
 }

@@ -146,6 +146,8 @@ pub(super) struct Deliveries {
     staged: Vec<(TransferHandle, Shelved)>,
     /// The store's sequence when all that wait were last looked at.
     looked_at: Option<u64>,
+    /// From [`Replica::await_parcel`], while there are any.
+    awaited: Option<Arc<()>>,
 }
 
 impl Deliveries {
@@ -219,10 +221,22 @@ impl Session {
         self.shelve(applied);
         let needless = self.stage_parcels(now)?;
         self.shelve(needless);
+        self.hurry_merges();
         if replica.packer.is_due(&replica.store) {
             replica.packer.pack(replica, now);
         }
         Ok(())
+    }
+
+    fn hurry_merges(&self) {
+        let mut deliveries = self.deliveries.lock();
+        if deliveries.waiting.is_empty() && deliveries.staged.is_empty() {
+            deliveries.awaited = None;
+        } else if deliveries.awaited.is_none() {
+            drop(deliveries);
+            let awaited = self.replica.await_parcel();
+            self.deliveries.lock().awaited = Some(awaited);
+        }
     }
 
     fn shelve(&self, parcels: Vec<Shelved>) {
