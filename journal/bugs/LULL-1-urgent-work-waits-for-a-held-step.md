@@ -7,6 +7,8 @@ The step that it needs had long arrived. `docs/protocol.md` says that urgent tra
 
 **Cause.** Read, and the control agrees. A parcel waits outside the inbox until what it rests on shows (`session/courier.rs`, `stage_parcels`), so `is_pressing` (`apply/rush.rs`) never sees it. The step is held for up to 90 s, and is then merged with all later ones.
 
-**Open.**
+**Fix.** While a session has a parcel that is not applied yet, no merge is held back or paused (`Replica::await_parcel`). A tablet that is behind then merges about 260,000 positions at a time, so that an early step shows without all the later ones.
+
+**Cost.** Such a tablet makes more merges for as long as a parcel waits. That was not timed. The steps that were held before the parcel came are merged only then, so a parcel that rests on a late one still waits for all before it.
 
 **Tests.** `--case LULL-1`: `urgent_update_of_an_early_row_passes_the_rest_of_a_weak_tablets_backlog`. Control: `urgent_insert_passes_a_weak_tablets_backlog`.

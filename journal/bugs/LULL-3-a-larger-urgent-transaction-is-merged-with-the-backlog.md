@@ -7,6 +7,8 @@
 
 **Cause.** Read, and the control agrees. It is too large for the small turn. `is_pressing` (`apply/rush.rs`) then ends the hold for all that waits, and `earliest` (`apply/scheduler.rs`) makes one merge of the parcel and the held steps. That merge still pauses for frames, as does one that the parcel has to wait for.
 
-**Open.**
+**Fix.** A tablet that is behind merges what overtakes the backlog by itself, and first (`Scheduler::choose`). No merge pauses while a parcel waits, as in [LULL-1](LULL-1-urgent-work-waits-for-a-held-step.md).
+
+**Left.** It still waits for a large merge that has begun.
 
 **Tests.** `--case LULL-3`: `urgent_transaction_of_a_thousand_rows_passes_a_weak_tablets_backlog`. Control: `urgent_transaction_of_a_hundred_rows_passes_a_weak_tablets_backlog`.

@@ -8,7 +8,7 @@
 //! rows, and each merge leaves files that the next has to look through. `apply/rush.rs` has them wait for that.
 //!
 //! A tablet takes its portions in the order of arrival. Nearly all its batches follow one another on one connection, so a single one
-//! of another scope would keep all later ones for a further merge.
+//! of another scope would keep all later ones for a further merge. They are smaller while a parcel waits, and on a disk that is short of room.
 //!
 //! A node has no cut inside a merge, so it can pass on no smaller step than it has merged. While only
 //! one peer's steps wait, a depot therefore takes only a chunk's worth of a scope at a time.
