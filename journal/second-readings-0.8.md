@@ -74,7 +74,7 @@ The author of each change made the repair in the last column. Nobody has read it
 
 ## A later reading, of da9a127d to 8d624e6f
 
-An independent model read these changes, and built and ran nothing. The first five are not as strict, and their repairs are still to be made.
+An independent model read these changes, and built and ran nothing. The first five were not as strict. Four have been repaired since, as the second table says, and CELL-5's repair is still to be made.
 
 | Check | What changed | Verdict |
 | --- | --- | --- |
@@ -92,6 +92,20 @@ An independent model read these changes, and built and ran nothing. The first fi
 | The steps of PAWL-1, YARD-2, SHUNT-13 and TALLY-8, `power.py`, and sync's links and levels | They were split, or gained options. | As strict. Earlier callers do what they did. |
 | The unit tests of decoders and runs | They follow changed types. | As strict. |
 | The lab's benchmarks | A tablet has two cores even if the depots leave none. Hosts' tests of CPU are reported. | As strict. On such hosts, figures do not compare with earlier runs. |
+
+An independent model then read 54bf2dd4 to 8204de8a, and built and ran nothing. The first two are not as strict, and their repairs are still to be made.
+
+| Check | What changed | Verdict |
+| --- | --- | --- |
+| The lab's `await_freeing` | If the depots end on two releases, all clocks go on 31 days and not 8, since a full depot of 0.7.0 counts as having 30 (CREW-3). | **Slightly loose.** The manual gives that time to the upgraded depots, but tablets and depots of 0.7.0 get it too. Judge those at 8 days, and then the upgraded depots at 31. Other runs are unchanged. |
+| Three cases of PLUG-1 | They came with its fix, and were deleted when that was undone. | **Slightly loose.** `change_of_type_waits_...` tested that fix's own wait, and is rightly gone. `..._beside_a_conversion_a_rename_and_writes` and `..._none_of_their_columns_new_type` state the open bug, whatever fixes it. Put them back as expected failures. |
+| PLUG-1's widened integer and padded text, and LEDGE-7's case | They are expected failures. The padded text was a control of the undone fix. | Their assertions are unchanged, and the known issues list both bugs. |
+| `a_revoked_node_is_unhealthy_even_offline_...` | A revoked depot refuses writes (YARD-2), so it writes earlier, behind a cut link, and restarts before it hears. | As strict. Every assertion stays. The tablet still hears while it runs, and so does the depot of the next test. |
+| `a_file_that_lies_over_more_than_fits_is_cut_up` | No step is taken with 3 MB free, where it was 4. A step may now take seven eighths of the room if no other fits. | As strict for that rule. The file would fit in all 3 MB, so the last eighth is pinned. The test of level 0 still shows that half comes first. |
+| The simulation's `failing_over` | All 14 seeds run at both levels. | Repaired. Each level must break off enough downloads by itself. |
+| `node_notices_that_it_has_outgrown_its_disk_...` | The change to steps must be absent before the disk is filled, and logged afterwards. | Repaired. It is still run by hand. |
+| The unit test of `Room::is_cramped` | It is new, and asserts both thresholds. | Repaired. 8.8 GB on 20 GB keep their tiers if half is tables, which the test assumes. They would not if all were. |
+| The sorter's property test | It draws whether there are stems. | Repaired. |
 
 ## Checks that were loosened for 0.7.0
 
