@@ -34,3 +34,23 @@ def report_in_postgresql_keeps_the_values_of_an_integer_that_is_widened(f):
 @case("held")
 def report_in_postgresql_keeps_the_values_of_a_table_that_gains_a_column(f):
     report_spans(f, "ALTER TABLE defects ADD length int")
+
+
+@expected_failure
+@case("wrong", "PLUG-1")
+def report_in_postgresql_keeps_its_rows_beside_a_conversion_a_rename_and_writes(f):
+    report_spans(f, """ALTER TABLE defects ALTER depth TYPE numeric USING depth / 10.0; ALTER TABLE defects RENAME id TO number;
+                       DELETE FROM defects WHERE number = 1; INSERT INTO defects VALUES (4, 'open', 9)""")
+
+
+@expected_failure
+@case("wrong", "PLUG-1")
+def report_in_postgresql_keeps_the_values_that_are_none_of_their_columns_new_type(f):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE crews (id int)", "CREATE TABLE defects AS SELECT 'open' status"])
+    with postgres() as (url, _), psycopg.connect(url, autocommit=True) as report:
+        f.require(export_once(f, depot, url).returncode == 0, "set-up: the first export failed")
+        report.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM crews")
+        depot.run(["ALTER TABLE defects ALTER status TYPE bool USING status = 'open'"])
+        f.require(export_once(f, depot, url).returncode == 0, "set-up: the second export failed")
+        f.expect(report.execute("SELECT count(status) FROM defects").fetchone() == (1,), "whole: the report reads NULL")

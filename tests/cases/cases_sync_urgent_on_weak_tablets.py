@@ -4,7 +4,7 @@ import time
 from fleet import until
 from rig import Profile, by_hand, case
 from steps_backlogs import URGENT
-from steps_weak_tablets import weak
+from steps_weak_tablets import NEEDS_A_CORE, weak
 
 COMMITS, ROWS = 120, 10000
 WORK = "INSERT INTO readings SELECT n, (random() * 1e6)::int, md5(n::text) FROM generate_series({} + 1, {}) n"
@@ -36,11 +36,13 @@ def passes_a_backlog(f, urgent_sql):
     f.expect(shown[1] < COMMITS * ROWS * 0.75, f"ahead: it showed only with {shown[1]} of the backlog's {COMMITS * ROWS} rows")
 
 
+@by_hand(NEEDS_A_CORE)
 @case("promise", "LULL-1")
 def urgent_update_of_an_early_row_passes_the_rest_of_a_weak_tablets_backlog(f):
     passes_a_backlog(f, "UPDATE restrictions SET mph = 20 WHERE id = 0")
 
 
+@by_hand(NEEDS_A_CORE)
 @case("held")
 def urgent_insert_passes_a_weak_tablets_backlog(f):
     passes_a_backlog(f, "INSERT INTO restrictions VALUES (1, 20)")
@@ -69,6 +71,7 @@ def urgent_transaction_of_a_thousand_rows_passes_a_weak_tablets_backlog(f):
     passes_what_has_arrived(f, 1000)
 
 
+@by_hand(NEEDS_A_CORE)
 @case("held")
 def urgent_transaction_of_a_hundred_rows_passes_a_weak_tablets_backlog(f):
     passes_what_has_arrived(f, 100)

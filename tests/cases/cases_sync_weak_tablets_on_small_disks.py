@@ -3,9 +3,9 @@ import shutil
 from contextlib import nullcontext
 
 from fleet import until
-from rig import Profile, answer, case, errors
+from rig import Profile, answer, by_hand, case, errors
 from steps_store import small_disk
-from steps_weak_tablets import weak
+from steps_weak_tablets import NEEDS_A_CORE, weak
 
 COMMITS, ROWS = 10, 10000
 ALL = [(str(COMMITS * ROWS),)]
@@ -34,6 +34,7 @@ def takes_wide_rows(f, share):
         f.expect(shown() == ALL, f"fits: it shows {shown()} forms, with {free} MB free; {errors(tablet)}")
 
 
+@by_hand(NEEDS_A_CORE)
 @case("stuck", "LULL-2")
 def weak_tablet_takes_a_backlog_of_wide_rows_that_fits_its_disk(f):
     takes_wide_rows(f, share=0.15)

@@ -5,6 +5,8 @@ import threading
 import time
 from contextlib import contextmanager, suppress
 
+NEEDS_A_CORE = "the tablet has a share of one core, and far less if other cases use that core"
+
 
 @contextmanager
 def weak(node, share):

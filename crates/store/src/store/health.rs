@@ -194,4 +194,9 @@ impl Store {
         let folders = [self.folder(), &rows, self.blobs().folder()];
         folders.into_iter().any(is_nearly_full)
     }
+
+    /// The same, of the disk that large values go to.
+    pub fn is_disk_of_blobs_nearly_full(&self) -> bool {
+        is_nearly_full(self.blobs().folder())
+    }
 }

@@ -181,7 +181,7 @@ impl Exchange {
     }
 
     pub(super) fn look_at_disk(&self) {
-        let is_nearly_full = self.store.is_nearly_full();
+        let is_nearly_full = self.store.is_disk_of_blobs_nearly_full();
         let mut state = self.state.lock();
         let was_nearly_full = std::mem::replace(&mut state.is_nearly_full, is_nearly_full);
         if is_nearly_full && !was_nearly_full && state.role.is_keeper {
