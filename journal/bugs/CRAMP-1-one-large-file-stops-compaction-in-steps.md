@@ -1,4 +1,4 @@
-# CRAMP-1 (open): one large file in level 0 stops all compaction on a cramped disk
+# CRAMP-1: one large file in level 0 stops all compaction on a cramped disk
 
 **Found by** an independent model-run test of compaction in steps.
 

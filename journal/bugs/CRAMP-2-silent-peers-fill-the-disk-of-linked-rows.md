@@ -1,4 +1,4 @@
-# CRAMP-2 (open): silent peers still fill a depot's disk if `rows` links to it
+# CRAMP-2: silent peers still fill a depot's disk if `rows` links to it
 
 **Found by** an independent model-run test of compaction in steps.
 

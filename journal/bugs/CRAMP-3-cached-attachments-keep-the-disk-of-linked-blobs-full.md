@@ -1,4 +1,4 @@
-# CRAMP-3 (open): a tablet keeps its cached attachments when the disk that `blobs` links to is full
+# CRAMP-3: a tablet keeps its cached attachments when the disk that `blobs` links to is full
 
 **Found by** an independent model-run test of compaction in steps, and of the fix of [YARD-6](YARD-6-no-large-value-fits-linked-blobs.md).
 

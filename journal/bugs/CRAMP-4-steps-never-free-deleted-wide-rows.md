@@ -1,4 +1,4 @@
-# CRAMP-4 (open): on a cramped disk, deleting wide rows frees nothing
+# CRAMP-4: on a cramped disk, deleting wide rows frees nothing
 
 **Found by** an independent model-run test of compaction in steps.
 

@@ -52,7 +52,6 @@ def fetch_beside_rows(f, free):
         f.expect(until(lambda: files(depot), 15), "fetches: the depot does not take the photograph, though the disk of blobs has room")
 
 
-@expected_failure
 @case("stuck", "HINGE-1")
 def depot_whose_disk_of_rows_is_nearly_full_takes_attachments(f):
     fetch_beside_rows(f, 9 * MB)
