@@ -75,8 +75,9 @@ The designs are those of [two depots](two-depots.md), [decoding first](decoding-
 | Scopes, moves and delivery | VERGE | 3 | 0, and one unknown |
 | Wipes, marks and kept attachments | TOKEN | 7 | 1 |
 | Totals, drops, the export and earlier views | TARE | 15 | 7 |
+| The fixes of those, for releases, wipes and disks | HINGE | 4 | 2 |
 
-The worst was found by none of them, but by an old case in the full run: [LATCH-1](bugs/LATCH-1-a-rehearsed-release-passed-for-a-peers.md) lost 21,000 rows. The fixes of PLUG-1 and LEDGE-7 were undone.
+The worst was found by none of them, but by an old case in the full run: [LATCH-1](bugs/LATCH-1-a-rehearsed-release-passed-for-a-peers.md) lost 21,000 rows, and failed fifteen more cases. The fixes of PLUG-1 and LEDGE-7 were undone.
 
 | Test that failed | Cause |
 | --- | --- |
@@ -96,5 +97,11 @@ The worst was found by none of them, but by an old case in the full run: [LATCH-
 - Another depot's batches, perhaps with a revocation, can wait for 20 s behind frames that it has passed on.
 - A revoked depot's unused invites admit nodes again once it has rejoined.
 - To make a table local and drop it in one transaction lists rows that were in sync. 0.7.0 is likely to do so too.
+- The size of segments, and of a cut's files, goes by the data folder's disk even if `rows` links to another.
+- A second depot that releases a tablet, and is lost before its rescue has synced, might lose rows.
+- A log named `270110.log` still passes for one of RocksDB's files (TOKEN-7).
+- A total that a trigger returns in another record than `NEW` passes the guard of `sum_or_set` if it equals the value that the field was given.
+
+**What nobody tried to break.** The fixes of LULL-1 to 3, HINGE-1, and TARE-2, 4, 5, 14 and 15 had no independent test. What those of LULL cost was not timed.
 
 [The second readings](second-readings-0.8.md) have each check that was changed, and those that are still loose.

@@ -93,7 +93,7 @@ An independent model read these changes, and built and ran nothing. The first fi
 | The unit tests of decoders and runs | They follow changed types. | As strict. |
 | The lab's benchmarks | A tablet has two cores even if the depots leave none. Hosts' tests of CPU are reported. | As strict. On such hosts, figures do not compare with earlier runs. |
 
-An independent model then read 54bf2dd4 to 8204de8a, and built and ran nothing. The first two are not as strict, and their repairs are still to be made.
+An independent model then read 54bf2dd4 to 8204de8a, and built and ran nothing. The first two were not as strict. PLUG-1's cases have been put back, and the first repair is still to be made.
 
 | Check | What changed | Verdict |
 | --- | --- | --- |
@@ -106,6 +106,9 @@ An independent model then read 54bf2dd4 to 8204de8a, and built and ran nothing. 
 | `node_notices_that_it_has_outgrown_its_disk_...` | The change to steps must be absent before the disk is filled, and logged afterwards. | Repaired. It is still run by hand. |
 | The unit test of `Room::is_cramped` | It is new, and asserts both thresholds. | Repaired. 8.8 GB on 20 GB keep their tiers if half is tables, which the test assumes. They would not if all were. |
 | The sorter's property test | It draws whether there are stems. | Repaired. |
+
+The five cases that starve a tablet (LULL-1 to 3, and two controls) are run by hand only, and nobody else has read that choice. They pin a tablet to a share of one core.
+With 128 runnable threads on the machine, LULL-1's set-up once got no connection within 10 s. We did not prove that the load was the cause.
 
 ## Checks that were loosened for 0.7.0
 

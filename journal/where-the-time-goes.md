@@ -144,3 +144,84 @@ With two cores the slowest takes 53 s, so the last 9 s to the target are the lin
    That takes twelve machines of 8 cores: one for each depot, and one for each crew.
 2. What do the changes gain at full size, in that scenario and in `week-end --stall --weak`? The second takes eleven more machines, so that both can run at once.
 3. Is any of 3,000 tablets late in the wide `monday --weak --ageing`? That takes twenty, [as before](monday.md#what-one-machine-leaves-open).
+
+## The tables for 0.8.0
+
+The builds are named by letters. Each column is one run, and they stand in the order in which they ran. The folders of A to E were upgraded from those of 0.7.0. No node restarted.
+
+| | commit | what it adds |
+| --- | --- | --- |
+| A | `da9a127d` | The first fixes of bugs, and no work on speed |
+| B | `e59c64eb` | The first changes to [periods](period-costs.md), [decoding](decoding-first.md) and [two depots](two-depots.md) |
+| C | `bf7cbbb7` | Those to merges, the commit lock and room |
+| D | `b2273f85` | The later changes to all of these |
+| E | `66979a22` | RocksDB writes its files out as it goes (`strict_bytes_per_sync`) |
+
+The limit is the link floor: the bytes that the slowest tablet must move, over its link's rate. A phase's three figures are the seconds at which half, 90% and all of the tablets had ended it.
+The shares of time are measured up to the 90%. The test of CPU ran on every machine just before each run, and less is faster.
+
+### `failover --week --weak --seed 801`, on twelve machines
+
+| | 0.7.0 | A | B | 0.7.0 | C | D | 0.7.0 | D | E | E |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **The slowest tablet, s** | **100** | **96** | **91** | **93** | **76** | **140** | **170** | **82** | **85** | **117** |
+| The test of CPU, ms: its machine; the median; the depot's | 286; 222; 220 | 293; 243; 192 | 264; 248; 231 | 312; 244; 189 | 252; 247; 226 | 215; 237; 572 | 248; 248; 284 | 324; 228; 222 | 232; 217; 198 | 262; 236; 308 |
+| The slowest of the median crew, s | 83 | 78 | 73 | 78 | 70 | 92 | 118 | 68 | 68 | 75 |
+| The link floor, s; MB up | 57; 520 | 51; 394 | 50; 341 | 47; 437 | 50; 339 | 64; 493 | 49; 520 | 50; 339 | 50; 337 | 49; 357 |
+| Upload ended | 30, 45, 61 | 17, 32, 40 | 17, 18, 18 | 29, 47, 48 | 17, 18, 19 | 30, 50, 54 | 32, 47, 64 | 17, 18, 18 | 17, 17, 19 | 18, 30, 37 |
+| Download ended | 68, 79, 81 | 64, 68, 79 | 56, 60, 64 | 59, 67, 71 | 54, 59, 63 | 74, 114, 129 | 98, 118, 145 | 53, 59, 61 | 53, 60, 62 | 58, 100, 102 |
+| Shows all | 79, 92, 100 | 77, 85, 96 | 72, 84, 91 | 73, 85, 93 | 64, 73, 76 | 84, 130, 140 | 103, 124, 170 | 65, 72, 82 | 69, 76, 85 | 71, 112, 117 |
+| Tablets computing; links busy, % | 89; 61 | 92; 62 | 94; 62 | 93; 63 | 94; 68 | 79; 52 | 84; 48 | 92; 70 | 93; 68 | 85; 58 |
+| On disk; waiting for the depot, % | 2.5; 3.7 | 1.8; 3.0 | 0.8; 2.6 | 2.0; 2.9 | 1.1; 3.0 | 1.0; 14.5 | 3.1; 8.8 | 1.8; 3.0 | 1.7; 2.8 | 1.8; 11.2 |
+| µs a row: the median tablet; the last | 17; 23 | 17; 21 | 20; 25 | 18; 26 | 14; 17 | 22; 20 | 22; 19 | 14; 22 | 16; 18 | 16; 21 |
+| The largest tablet, MB | 408 | 300 | 275 | 393 | 274 | 317 | 420 | 276 | 273 | 311 |
+| The depot: shows all, s; µs a row; GB | 64; 24; 6.5 | 53; 23; 4.7 | 60; 19; 3.2 | 50; 20; 6.7 | 46; 18; 2.9 | 130; 21; 3.0 | 114; 41; 7.9 | 44; 18; 3.0 | 44; 18; 3.0 | 74; 22; 2.9 |
+
+Every row was right in each, but the last run's check had not ended when this was written. One more run of C, with huge pages on half of the tablets, took 83 s, and those tablets were no faster than the others.
+
+**Why the last were last.** In the runs of 140 and 170 s, the surviving depot was late itself. In the first, its machine tested 2.5 times slower than usual. In the second, 0.7.0's depot spent twice its usual CPU on a row, and we did not find out why.
+In most others the last tablet's machine was slower than the median, and it spent more on a row. Two depots now cost a tablet no more for a row than one does, and the uploads are back at one copy.
+
+### `week-end --stall --weak --seed 802`, on eleven machines
+
+| | 0.7.0 | C | D | D | 0.7.0 | E | 0.7.0 | E |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **The slowest tablet, s** | **90** | **87** | **90** | **90** | **102** | **91** | **100** | **87** |
+| The test of CPU, ms: its machine; the median; the depot's | 261; 254; 192 | 242; 269; 204 | 299; 249; 220 | 275; 236; 170 | 295; 258; 218 | 303; 245; 217 | 207; 247; 231 | 326; 235; 235 |
+| The slowest of the median crew, s | 71 | 67 | 70 | 63 | 71 | 65 | 69 | 67 |
+| The link floor, s; MB up | 47; 319 | 47; 320 | 47; 318 | 47; 318 | 48; 320 | 47; 318 | 48; 320 | 47; 318 |
+| Upload ended | 13, 15, 20 | 12, 21, 22 | 14, 20, 23 | 12, 18, 20 | 15, 22, 25 | 12, 20, 22 | 14, 19, 22 | 13, 20, 23 |
+| Download ended | 54, 68, 71 | 51, 73, 86 | 51, 66, 89 | 49, 67, 90 | 53, 72, 102 | 50, 53, 87 | 52, 72, 92 | 51, 65, 86 |
+| Shows all | 69, 83, 90 | 66, 84, 87 | 67, 89, 90 | 62, 88, 90 | 69, 97, 102 | 64, 86, 91 | 67, 95, 100 | 66, 83, 87 |
+| Tablets computing; links busy, % | 96; 64 | 96; 66 | 95; 66 | 95; 68 | 96; 63 | 96; 68 | 96; 63 | 94; 67 |
+| On disk; waiting for the depot, % | 2.0; 2.2 | 0.9; 2.5 | 1.0; 2.7 | 0.5; 2.5 | 1.1; 2.4 | 1.4; 2.3 | 1.4; 2.4 | 0.6; 2.9 |
+| µs a row: the median tablet; the last | 19; 21 | 18; 21 | 18; 21 | 15; 21 | 16; 24 | 15; 21 | 15; 28 | 15; 20 |
+| The largest tablet, MB | 341 | 276 | 276 | 276 | 346 | 283 | 345 | 271 |
+| The depot: shows all, s; µs a row; GB | 52; 22; 3.6 | 52; 20; 3.3 | 50; 18; 3.2 | 46; 20; 3.4 | 62; 24; 3.5 | 62; 21; 3.2 | 54; 24; 3.6 | 59; 21; 3.2 |
+| Its commits: p99; the slowest, ms | 44; 339 | 1,441; 1,941 | 2,967; 3,652 | 8,540; 9,083 | 1,358; 1,439 | 387; 463 | 53; 219 | 147; 266 |
+
+Every row was right in each, but for C's run, whose check we stopped.
+
+**Why the last were last.** The slowest crew was nearly always that of one machine, which spent about a third more on a row than the median, whatever its test said. The median crew gains about 5 s.
+
+**The depot's commits got far worse on the way,** and only these runs showed it. With fewer and larger merges, the compaction after the rush wrote 330 MB/s, and each commit's fsync queued behind it for seconds.
+E has RocksDB wait for each part that it writes out. That is still worse than two of 0.7.0's three runs.
+
+### The wide `monday --weak --ageing --absent-after 120 --table-scale 0.005 --seed 803`, on twenty machines
+
+These machines were overloaded, with 30 to 280 runnable threads on 8 cores, so the figures do not compare with [0.7.0's](benchmark-runs-0.7.md). Here 0.7.0 still had about 40 tablets unfinished after 580 s, and we stopped it, unchecked.
+
+| D, one run | tablets | over their target | median, s | slowest, s |
+| --- | --- | --- | --- | --- |
+| Visitors | 300 | 59 | 74 | 215 |
+| Of the dead depot | 100 | 48 | 112 | 186 |
+| Of two regions | 145 | 4 | 128 | 267 |
+| Others | 2,455 | 273 | 58 | 222 |
+
+A visitor uploaded 0.99 copies, and no kind of tablet more than 1.14. The check of every row had not ended when this was written.
+
+### What stands in the way
+
+Tablets compute for 92 to 96% of the time, and wait for the depot for 3%. The slowest needs about 10 µs a row to reach its link, and takes 17 to 22. [Merging is half of that](decoding-first.md), and is itself [spread thinly](merge-flat.md).
+The next half needs rows that stay flat from the wire to the segment, and index entries that do not pass through RocksDB. Neither is built.
+A build with a profile gains 8%. We did not take it, since the README's commands would need a binary profile that goes stale with every change.

@@ -6,6 +6,6 @@
 
 **Cause.** Read, and the control agrees. Since the fix of CRAMP-3, `Store::is_nearly_full` is true if any of the node's disks is. `look_at_disk` (`sync/src/blobs/tend.rs`) pauses fetching on that, though only the disk of `blobs` matters.
 
-**Open.**
+**Fix.** Fetching goes by the disk of `blobs` alone. The status and the freeing of copies still go by all of them.
 
 **Tests.** `--case HINGE-1`. The control is in `cases_photos_linked_full_disks.py`.
