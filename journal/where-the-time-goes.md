@@ -162,24 +162,24 @@ The shares of time are measured up to the 90%. The test of CPU ran on every mach
 
 ### `failover --week --weak --seed 801`, on twelve machines
 
-| | 0.7.0 | A | B | 0.7.0 | C | D | 0.7.0 | D | E | E |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| **The slowest tablet, s** | **100** | **96** | **91** | **93** | **76** | **140** | **170** | **82** | **85** | **117** |
-| The test of CPU, ms: its machine; the median; the depot's | 286; 222; 220 | 293; 243; 192 | 264; 248; 231 | 312; 244; 189 | 252; 247; 226 | 215; 237; 572 | 248; 248; 284 | 324; 228; 222 | 232; 217; 198 | 262; 236; 308 |
-| The slowest of the median crew, s | 83 | 78 | 73 | 78 | 70 | 92 | 118 | 68 | 68 | 75 |
-| The link floor, s; MB up | 57; 520 | 51; 394 | 50; 341 | 47; 437 | 50; 339 | 64; 493 | 49; 520 | 50; 339 | 50; 337 | 49; 357 |
-| Upload ended | 30, 45, 61 | 17, 32, 40 | 17, 18, 18 | 29, 47, 48 | 17, 18, 19 | 30, 50, 54 | 32, 47, 64 | 17, 18, 18 | 17, 17, 19 | 18, 30, 37 |
-| Download ended | 68, 79, 81 | 64, 68, 79 | 56, 60, 64 | 59, 67, 71 | 54, 59, 63 | 74, 114, 129 | 98, 118, 145 | 53, 59, 61 | 53, 60, 62 | 58, 100, 102 |
-| Shows all | 79, 92, 100 | 77, 85, 96 | 72, 84, 91 | 73, 85, 93 | 64, 73, 76 | 84, 130, 140 | 103, 124, 170 | 65, 72, 82 | 69, 76, 85 | 71, 112, 117 |
-| Tablets computing; links busy, % | 89; 61 | 92; 62 | 94; 62 | 93; 63 | 94; 68 | 79; 52 | 84; 48 | 92; 70 | 93; 68 | 85; 58 |
-| On disk; waiting for the depot, % | 2.5; 3.7 | 1.8; 3.0 | 0.8; 2.6 | 2.0; 2.9 | 1.1; 3.0 | 1.0; 14.5 | 3.1; 8.8 | 1.8; 3.0 | 1.7; 2.8 | 1.8; 11.2 |
-| µs a row: the median tablet; the last | 17; 23 | 17; 21 | 20; 25 | 18; 26 | 14; 17 | 22; 20 | 22; 19 | 14; 22 | 16; 18 | 16; 21 |
-| The largest tablet, MB | 408 | 300 | 275 | 393 | 274 | 317 | 420 | 276 | 273 | 311 |
-| The depot: shows all, s; µs a row; GB | 64; 24; 6.5 | 53; 23; 4.7 | 60; 19; 3.2 | 50; 20; 6.7 | 46; 18; 2.9 | 130; 21; 3.0 | 114; 41; 7.9 | 44; 18; 3.0 | 44; 18; 3.0 | 74; 22; 2.9 |
+| | 0.7.0 | A | B | 0.7.0 | C | D | 0.7.0 | D | E | E | E |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **The slowest tablet, s** | **100** | **96** | **91** | **93** | **76** | **140** | **170** | **82** | **85** | **117** | **71** |
+| The test of CPU, ms: its machine; the median; the depot's | 286; 222; 220 | 293; 243; 192 | 264; 248; 231 | 312; 244; 189 | 252; 247; 226 | 215; 237; 572 | 248; 248; 284 | 324; 228; 222 | 232; 217; 198 | 262; 236; 308 | 327; 226; 241 |
+| The slowest of the median crew, s | 83 | 78 | 73 | 78 | 70 | 92 | 118 | 68 | 68 | 75 | 65 |
+| The link floor, s; MB up | 57; 520 | 51; 394 | 50; 341 | 47; 437 | 50; 339 | 64; 493 | 49; 520 | 50; 339 | 50; 337 | 49; 357 | 50; 339 |
+| Upload ended | 30, 45, 61 | 17, 32, 40 | 17, 18, 18 | 29, 47, 48 | 17, 18, 19 | 30, 50, 54 | 32, 47, 64 | 17, 18, 18 | 17, 17, 19 | 18, 30, 37 | 17, 18, 19 |
+| Download ended | 68, 79, 81 | 64, 68, 79 | 56, 60, 64 | 59, 67, 71 | 54, 59, 63 | 74, 114, 129 | 98, 118, 145 | 53, 59, 61 | 53, 60, 62 | 58, 100, 102 | 54, 59, 61 |
+| Shows all | 79, 92, 100 | 77, 85, 96 | 72, 84, 91 | 73, 85, 93 | 64, 73, 76 | 84, 130, 140 | 103, 124, 170 | 65, 72, 82 | 69, 76, 85 | 71, 112, 117 | 63, 70, 71 |
+| Tablets computing; links busy, % | 89; 61 | 92; 62 | 94; 62 | 93; 63 | 94; 68 | 79; 52 | 84; 48 | 92; 70 | 93; 68 | 85; 58 | 91; 72 |
+| On disk; waiting for the depot, % | 2.5; 3.7 | 1.8; 3.0 | 0.8; 2.6 | 2.0; 2.9 | 1.1; 3.0 | 1.0; 14.5 | 3.1; 8.8 | 1.8; 3.0 | 1.7; 2.8 | 1.8; 11.2 | 1.1; 3.5 |
+| µs a row: the median tablet; the last | 17; 23 | 17; 21 | 20; 25 | 18; 26 | 14; 17 | 22; 20 | 22; 19 | 14; 22 | 16; 18 | 16; 21 | 16; 16 |
+| The largest tablet, MB | 408 | 300 | 275 | 393 | 274 | 317 | 420 | 276 | 273 | 311 | 272 |
+| The depot: shows all, s; µs a row; GB | 64; 24; 6.5 | 53; 23; 4.7 | 60; 19; 3.2 | 50; 20; 6.7 | 46; 18; 2.9 | 130; 21; 3.0 | 114; 41; 7.9 | 44; 18; 3.0 | 44; 18; 3.0 | 74; 22; 2.9 | 53; 17; 3.1 |
 
-Every row was right in each, but the last run's check had not ended when this was written. One more run of C, with huge pages on half of the tablets, took 83 s, and those tablets were no faster than the others.
+Every row was right in each. One more run of C, with huge pages on half of the tablets, took 83 s, and those tablets were no faster than the others.
 
-**Why the last were last.** In the runs of 140 and 170 s, the surviving depot was late itself. In the first, its machine tested 2.5 times slower than usual. In the second, 0.7.0's depot spent twice its usual CPU on a row, and we did not find out why.
+**Why the last were last.** In the runs of 117, 140 and 170 s, the surviving depot was late itself, and tablets waited for it. Its machine had its three slowest tests in those runs, so it probably has little to spare. We did not profile it then.
 In most others the last tablet's machine was slower than the median, and it spent more on a row. Two depots now cost a tablet no more for a row than one does, and the uploads are back at one copy.
 
 ### `week-end --stall --weak --seed 802`, on eleven machines
@@ -218,10 +218,10 @@ These machines were overloaded, with 30 to 280 runnable threads on 8 cores, so t
 | Of two regions | 145 | 4 | 128 | 267 |
 | Others | 2,455 | 273 | 58 | 222 |
 
-A visitor uploaded 0.99 copies, and no kind of tablet more than 1.14. The check of every row had not ended when this was written.
+A visitor uploaded 0.99 copies, and no kind of tablet more than 1.14. Every row was right on the tablets and the regional depots. The head office, which returns afterwards, had not caught up after twelve minutes, and we ended the run ([GLUT-1](bugs/GLUT-1-a-returning-head-office-only-judges.md)).
 
 ### What stands in the way
 
-Tablets compute for 92 to 96% of the time, and wait for the depot for 3%. The slowest needs about 10 µs a row to reach its link, and takes 17 to 22. [Merging is half of that](decoding-first.md), and is itself [spread thinly](merge-flat.md).
+While the depot keeps up, tablets compute for 92 to 96% of the time, and wait for it for 3%. The slowest needs about 10 µs a row to reach its link, and takes 17 to 22. [Merging is half of that](decoding-first.md), and is itself [spread thinly](merge-flat.md).
 The next half needs rows that stay flat from the wire to the segment, and index entries that do not pass through RocksDB. Neither is built.
 A build with a profile gains 8%. We did not take it, since the README's commands would need a binary profile that goes stale with every change.
