@@ -220,6 +220,17 @@ These machines were overloaded, with 30 to 280 runnable threads on 8 cores, so t
 
 A visitor uploaded 0.99 copies, and no kind of tablet more than 1.14. Every row was right on the tablets and the regional depots. The head office, which returns afterwards, had not caught up after twelve minutes, and we ended the run ([GLUT-1](bugs/GLUT-1-a-returning-head-office-only-judges.md)).
 
+### One crew, on an idle machine of 32 cores
+
+These are three runs of D, in which every row was right. 0.7.0 took turns with it, but we had set too short a time limit, and all three of its runs were cut off with no figures.
+
+| | runs | target |
+| --- | --- | --- |
+| `failover --week --weak`: the slowest tablet, s | 69, 70, 70 | 60 |
+| `week-end --stall --weak`: the same | 64, 70, 67 | 50 |
+| With a quarter of a core | 109, 112, 113 | 80 |
+| With fsyncs of 30 ms: the slowest small commit, ms | 240, 280, 256 | 160 |
+
 ### What stands in the way
 
 While the depot keeps up, tablets compute for 92 to 96% of the time, and wait for it for 3%. The slowest needs about 10 µs a row to reach its link, and takes 17 to 22. [Merging is half of that](decoding-first.md), and is itself [spread thinly](merge-flat.md).
